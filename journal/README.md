@@ -327,6 +327,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A restored quorum released both secrets of a workstation](bug-restore-keeps-share-keys.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
+| [A restored workstation called credited rounds `absent`](bug-restored-workstation-reports-absent.md) | |
 | [A resumed hospital kept a quota above the limit](bug-resumed-quota-above-the-limit.md) | |
 | [A trainer that had sent its update did not fetch the task of a resumed round](bug-resumed-task-not-fetched.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |

@@ -4,5 +4,5 @@
 - **Symptom.** `workstation status` said that the agent had been stopped.
 - **Cause.** Only the next record shows that one is [lost](bug-damaged-records-give-false-outcomes.md), and a restarted agent named the last remaining one as its predecessor.
 - **Fix.** If `trust.json` holds a later receipt than the last record, the agent fetches that round again. The rounds between them are `unknown`.
-  If the whole directory returns to a backup, nothing on the workstation shows the loss.
+  If the whole directory returns to a backup, only [the ledger](bug-restored-workstation-reports-absent.md) shows the loss.
 - **Test.** `TestLostNewestRecordsAreNotReportedAsAbsent`.

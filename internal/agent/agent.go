@@ -55,6 +55,9 @@ type agent struct {
 	trainer  trainer
 	ledgerID string
 	backlog  backlog
+	missed   missedRounds
+	// hasRunRound is false until the first round of this process.
+	hasRunRound bool
 	// lastRecordedRound is that of the latest record, or 0.
 	lastRecordedRound uint64
 	// configuredSampleCount applies until reportedSampleCount is not 0.
@@ -251,6 +254,7 @@ func (agent *agent) resumeFromRecord(record *Record) error {
 			agent.Directory.getRoundsPath(), record.LedgerID, agent.ledgerID)
 	}
 	agent.reportedSampleCount = record.ReportedSampleCount
+	agent.missed.addIntervals(record.UncheckedRounds)
 	agent.backlog.addRounds(record.PendingRounds...)
 	if record.Result == nil {
 		agent.logger.Info("continuing the round that the restart interrupted", "round", record.Round)

@@ -65,11 +65,14 @@ func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) er
 		}
 		select {
 		case <-agent.backlog.added:
-		case <-time.After(refusalRetryDelay):
+		case <-time.After(agent.getBacklogDelay()):
 		case <-finished:
 			return agent.completeBacklog(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		if err := agent.queueMissedRound(); err != nil {
+			return err
 		}
 		if err := agent.completeBacklog(ctx); err != nil {
 			return err
@@ -83,7 +86,11 @@ func (agent *agent) completeBacklog(ctx context.Context) error {
 		// An operator may delete old records.
 		isComplete := errors.Is(err, fs.ErrNotExist) || err == nil && record.Result != nil
 		if err == nil && !isComplete {
+			isMissed := record.IsMissed
 			isComplete, err = agent.completeRecord(ctx, record, backlogTimeout)
+			if isMissed {
+				agent.missed.delayNextCheck(record.Result)
+			}
 		}
 		if isComplete {
 			agent.backlog.removeRound(round)
@@ -130,10 +137,16 @@ func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err erro
 		return err
 	case workstation.OutcomeFinalized:
 		record.Receipt = receipt
+		if record.IsMissed {
+			record.Reason = "the record was missing, and has been fetched from the ledger"
+		}
 	default:
-		if !record.isDamaged {
+		if record.IsMissed {
+			record.Outcome = OutcomeAbsent
+		} else if !record.isDamaged {
 			record.Reason = "the submission was interrupted before the update was finalized"
 		}
 	}
+	record.IsMissed = false
 	return nil
 }

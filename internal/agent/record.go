@@ -47,6 +47,10 @@ type Record struct {
 	PendingRounds []uint64 `json:"pending_rounds,omitempty"`
 	// PreviousRound is that of the agent's previous record. It distinguishes a lost record from a missed round.
 	PreviousRound uint64 `json:"previous_round,omitempty"`
+	// UncheckedRounds holds missed rounds that were not yet checked against the ledger when this record was created.
+	UncheckedRounds []RoundInterval `json:"unchecked_rounds,omitempty"`
+	// IsMissed marks an unknown outcome that becomes OutcomeAbsent unless the ledger has a credit.
+	IsMissed bool `json:"missed,omitempty"`
 
 	// isDamaged marks the stand-in for a record that is not intact.
 	isDamaged bool
@@ -146,9 +150,13 @@ func describeMissingRecord(round uint64, next *Record, archive *archiveReader) *
 	if round <= next.PreviousRound || next.PreviousRound == 0 && (next.isDamaged || archive.mayHaveLost(round)) {
 		return newDamagedRecord(round)
 	}
-	return &Record{
-		Version: recordVersion, Round: round, Outcome: OutcomeAbsent, Reason: "the agent was stopped or disconnected",
+	if next.hasUncheckedRound(round) {
+		return &Record{
+			Version: recordVersion, Round: round, Outcome: workstation.OutcomeUnknown, IsMissed: true,
+			Reason: missedRoundReason + ", and has not yet asked the ledger",
+		}
 	}
+	return &Record{Version: recordVersion, Round: round, Outcome: OutcomeAbsent, Reason: missedRoundReason}
 }
 
 // listRecordRounds returns the rounds that have a record file, in ascending order.

@@ -51,7 +51,7 @@ func (agent *agent) replaceLostRecord(round uint64) (*Record, error) {
 	record := &Record{
 		Version: recordVersion, LedgerID: agent.ledgerID, Round: round, Outcome: workstation.OutcomeUnknown,
 		ReportedSampleCount: agent.reportedSampleCount, PendingRounds: agent.backlog.listRounds(),
-		PreviousRound: round - 1,
+		PreviousRound: round - 1, UncheckedRounds: agent.missed.listIntervals(),
 	}
 	agent.backlog.addRounds(round)
 	return record, agent.Directory.saveRecord(record)

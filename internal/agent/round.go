@@ -66,10 +66,16 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		cancel(err)
 	})
 
+	gap := findGap(agent.lastRecordedRound, round.GetNumber())
+	uncheckedRounds := append(agent.missed.listIntervals(), gap...)
+	// After a start or a gap, a process whose records are lost may have taken part in this round.
+	mayBeCredited := !round.WasCheckInOpen() && (!agent.hasRunRound || gap != nil)
+	agent.hasRunRound = true
 	record := &Record{
 		Version: recordVersion, LedgerID: agent.ledgerID, Round: round.GetNumber(),
 		Outcome: workstation.OutcomeUnknown, ReportedSampleCount: agent.reportedSampleCount,
 		PendingRounds: agent.backlog.listRounds(), PreviousRound: agent.lastRecordedRound,
+		UncheckedRounds: uncheckedRounds,
 	}
 	if earlierRecord != nil {
 		record.PreviousRound = earlierRecord.PreviousRound
@@ -87,7 +93,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	case ctx.Err() != nil:
 		return err
 	case errors.Is(err, errOutcomeUnknown):
-		return agent.finishRound(ctx, record, result)
+		return agent.finishRound(ctx, record, result, gap)
 	case (isFinal || errors.Is(err, errRoundEnded)) && work.isEarlierRecordValid():
 		agent.logger.Warn("cannot contribute to the round that the restart interrupted", "error", err)
 		*record = *earlierRecord
@@ -108,6 +114,9 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		agent.logger.Warn("no contribution", "round", record.Round, "outcome", record.Outcome, "reason", record.Reason)
 		work.startFailureReport(ctx, *record)
 	}
+	if mayBeCredited && record.Outcome == OutcomeAbsent {
+		record.Outcome, record.IsMissed = workstation.OutcomeUnknown, true
+	}
 	if err := agent.Directory.saveRecord(record); err != nil {
 		return err
 	}
@@ -119,17 +128,29 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	if result == nil {
 		return context.Cause(ctx)
 	}
-	return agent.finishRound(ctx, record, result)
+	return agent.finishRound(ctx, record, result, gap)
 }
 
-// finishRound completes record, which is on the disk, or leaves that to the backlog.
-func (agent *agent) finishRound(ctx context.Context, record *Record, result *workstation.Result) error {
+// finishRound completes record, which is on the disk, or leaves that to the backlog. missed is the gap before it.
+func (agent *agent) finishRound(
+	ctx context.Context, record *Record, result *workstation.Result, missed []RoundInterval,
+) error {
+	defer agent.trainer.reportOutcome(record.Round)
+	if record.IsMissed {
+		missed = append(missed, RoundInterval{record.Round, record.Round})
+	}
+	agent.missed.scheduleChecks(result, missed)
+	if len(agent.missed.listIntervals()) > 0 {
+		agent.backlog.addRounds() // It wakes runBacklog.
+	}
+	if record.IsMissed {
+		return nil
+	}
 	record.Result = result
 	isComplete, err := agent.completeRecord(ctx, record, receiptTimeout)
 	if !isComplete {
 		agent.backlog.addRounds(record.Round)
 	}
-	agent.trainer.reportOutcome(record.Round)
 	return err
 }
 

@@ -1,0 +1,149 @@
+package agent
+
+// A directory that was restored from a backup lacks rounds that have credited the workstation, and nothing in it shows
+// that. So this file checks each round that the agent has missed against the ledger before it counts as absent.
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"tavora.example/fedledger/workstation"
+)
+
+const (
+	missedRoundReason = "the agent was stopped or disconnected"
+	// A proof of absence holds the round's entries, about 600 bytes for each contribution. checkDelayPerContribution
+	// therefore limits the checks to about 6 KB/s.
+	checkDelayPerContribution = 100 * time.Millisecond
+	minCheckDelay             = 250 * time.Millisecond
+	// maxBacklogSizeForCheck is the size of the backlog from which no missed round is added to it.
+	maxBacklogSizeForCheck = 8
+)
+
+// RoundInterval holds the rounds from First to Last, inclusive.
+type RoundInterval struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// missedRounds holds the missed rounds that have no record yet.
+type missedRounds struct {
+	mutex     sync.Mutex
+	intervals []RoundInterval
+	// nextCheckAt is zero until a round has ended.
+	nextCheckAt time.Time
+}
+
+// findGap returns the interval between two consecutive records, if any. previousRound is 0 before the first record.
+func findGap(previousRound, nextRound uint64) []RoundInterval {
+	if previousRound == 0 || previousRound+1 >= nextRound {
+		return nil
+	}
+	return []RoundInterval{{previousRound + 1, nextRound - 1}}
+}
+
+func (missed *missedRounds) addIntervals(intervals []RoundInterval) {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	missed.intervals = append(missed.intervals, intervals...)
+}
+
+func (missed *missedRounds) listIntervals() []RoundInterval {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	return slices.Clone(missed.intervals)
+}
+
+// removeLastRound removes round, which is the last of its interval.
+func (missed *missedRounds) removeLastRound(round uint64) {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	for index := range missed.intervals {
+		if missed.intervals[index].Last == round {
+			missed.intervals[index].Last--
+		}
+	}
+	missed.intervals = slices.DeleteFunc(missed.intervals, func(interval RoundInterval) bool {
+		return interval.Last < interval.First
+	})
+}
+
+// scheduleChecks follows a round with result, which may be nil, and adds intervals. The first check has a random delay,
+// because the workstations of a hospital often start together.
+func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals []RoundInterval) {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	if missed.nextCheckAt.IsZero() || len(missed.intervals) == 0 {
+		missed.nextCheckAt = time.Now().Add(rand.N(computeCheckDelay(result)))
+	}
+	missed.intervals = append(missed.intervals, intervals...)
+}
+
+// delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it.
+func (missed *missedRounds) delayNextCheck(result *workstation.Result) {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	missed.nextCheckAt = time.Now().Add(computeCheckDelay(result))
+}
+
+// getCheckDelay returns the time until the next check, or refusalRetryDelay if none is scheduled.
+func (missed *missedRounds) getCheckDelay() time.Duration {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	if missed.nextCheckAt.IsZero() || len(missed.intervals) == 0 {
+		return refusalRetryDelay
+	}
+	return time.Until(missed.nextCheckAt)
+}
+
+func computeCheckDelay(result *workstation.Result) time.Duration {
+	if result == nil {
+		return minCheckDelay
+	}
+	return max(minCheckDelay, time.Duration(result.ContributionCount)*checkDelayPerContribution)
+}
+
+func (record *Record) hasUncheckedRound(round uint64) bool {
+	return slices.ContainsFunc(record.UncheckedRounds, func(interval RoundInterval) bool {
+		return interval.First <= round && round <= interval.Last
+	})
+}
+
+// getBacklogDelay returns the time until the next pass over the backlog. After a failure, that is refusalRetryDelay.
+func (agent *agent) getBacklogDelay() time.Duration {
+	if len(agent.backlog.listRounds()) > 0 {
+		return refusalRetryDelay
+	}
+	return min(refusalRetryDelay, agent.missed.getCheckDelay())
+}
+
+// queueMissedRound moves the latest missed round to the backlog if a check is due. Its error is that of the disk.
+func (agent *agent) queueMissedRound() error {
+	intervals, pendingRounds := agent.missed.listIntervals(), agent.backlog.listRounds()
+	if len(intervals) == 0 || len(pendingRounds) >= maxBacklogSizeForCheck || agent.missed.getCheckDelay() > 0 {
+		return nil
+	}
+	interval := intervals[len(intervals)-1]
+	// An earlier process may have written the record after it last saved the intervals.
+	_, err := os.Stat(agent.Directory.getRecordPath(interval.Last))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = agent.Directory.saveRecord(&Record{
+			Version: recordVersion, LedgerID: agent.ledgerID, Round: interval.Last,
+			Outcome: workstation.OutcomeUnknown, Reason: missedRoundReason, IsMissed: true,
+			PreviousRound: interval.First - 1, UncheckedRounds: []RoundInterval{interval},
+		})
+	}
+	if err != nil {
+		return err
+	}
+	// runRound reads the two in the opposite order, so its record has the round in at least one.
+	agent.backlog.addRounds(interval.Last)
+	agent.missed.removeLastRound(interval.Last)
+	agent.missed.delayNextCheck(nil)
+	return nil
+}

@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"os"
+	"testing"
+
+	"tavora.example/fedledger/workstation"
+)
+
+// backUpRecords returns a function that returns the records and the trust of a stopped agent to their current state.
+func backUpRecords(t *testing.T, directory Directory) (restoreRecords func()) {
+	backupPath := t.TempDir()
+	requireNoError(t, os.CopyFS(backupPath, os.DirFS(directory.getRoundsPath())))
+	trust, err := os.ReadFile(directory.getTrustPath())
+	requireNoError(t, err)
+	return func() {
+		requireNoError(t, os.RemoveAll(directory.getRoundsPath()))
+		requireNoError(t, os.CopyFS(directory.getRoundsPath(), os.DirFS(backupPath)))
+		requireNoError(t, os.WriteFile(directory.getTrustPath(), trust, 0o600))
+	}
+}
+
+// waitForOutcomes requires that each round in expected is unknown until it has the expected outcome.
+func waitForOutcomes(t *testing.T, directory Directory, expected map[uint64]workstation.Outcome) {
+	t.Helper()
+	waitUntil(t, "all outcomes are known", func() bool {
+		knownCount := 0
+		for _, record := range listRecords(t, directory, 0) {
+			outcome, isExpected := expected[record.Round]
+			if !isExpected || record.Outcome == workstation.OutcomeUnknown {
+				continue
+			}
+			if record.Outcome != outcome {
+				t.Fatalf("round %d is %s (%s), expected %s", record.Round, record.Outcome, record.Reason, outcome)
+			}
+			knownCount++
+		}
+		return knownCount == len(expected)
+	})
+}
+
+func TestRestoredAgentFetchesTheCreditsAfterItsBackup(t *testing.T) {
+	for name, lastRound := range map[string]uint64{"current round": 2, "ended rounds": 5} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+				directory := cluster.getDirectory(0)
+				stopAgent := cluster.startAgent(0)
+				cluster.startAgent(1)
+				cluster.startTrainingAgent(2)
+				cluster.startTrainingAgent(3)
+				expected := map[uint64]workstation.Outcome{}
+				earnCredit := func(index int, round uint64) {
+					client := cluster.newSocketClient(index)
+					client.requireTask(t, round)
+					client.requireOutcome(t, round, encodeModel("", float64(round), 2), workstation.OutcomeFinalized)
+					expected[round] = workstation.OutcomeFinalized
+				}
+				var restoreRecords func()
+				for round := uint64(1); round <= lastRound; round++ {
+					// The round stays open until workstation 1 sends its update.
+					cluster.newSocketClient(1).requireTask(t, round)
+					earnCredit(0, round)
+					stopAgent()
+					switch round {
+					case 1:
+						restoreRecords = backUpRecords(t, directory)
+					case lastRound:
+						restoreRecords()
+					}
+					stopAgent = cluster.startAgent(0)
+					waitUntil(t, "the open round has a record", func() bool {
+						_, err := directory.LoadRecord(round)
+						return err == nil
+					})
+					earnCredit(1, round)
+				}
+				waitForOutcomes(t, directory, expected)
+			})
+		})
+	}
+}
+
+func TestMissedRoundsBecomeAbsentAcrossARestart(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const lastMissedRound = 12
+		cluster := newTestCluster(t, 2, shortTimeout, shortTimeout)
+		directory := cluster.getDirectory(0)
+		for index := hospitalCount; index < 2*hospitalCount; index++ {
+			cluster.startTrainingAgent(index)
+		}
+		client, stopAgent := startSocketTest(cluster)
+		client.requireTask(t, 1)
+		client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+		stopAgent()
+		expected := map[uint64]workstation.Outcome{}
+		for round := uint64(2); round <= lastMissedRound; round++ {
+			cluster.waitForResult(1, round)
+			expected[round] = OutcomeAbsent
+		}
+		stopAgent = cluster.startAgent(0)
+		cluster.waitForRecord(0, lastMissedRound-1, OutcomeAbsent, "stopped")
+		stopAgent()
+		if record := listRecords(t, directory, 0)[1]; record.Outcome != workstation.OutcomeUnknown {
+			t.Fatalf("the unchecked round %d is %s, expected unknown", record.Round, record.Outcome)
+		}
+		cluster.startAgent(0)
+		waitForOutcomes(t, directory, expected)
+	})
+}
