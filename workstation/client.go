@@ -31,6 +31,7 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -76,6 +77,7 @@ type Client struct {
 	diagnosis       diagnosisLog
 	rollback        rollbackState
 	enrollmentVotes *enrollmentVotes
+	history         model.History
 	// creditedName is the name in the latest verified receipt that the client's key has signed, or nil.
 	creditedName atomic.Pointer[string]
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.

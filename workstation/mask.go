@@ -50,7 +50,8 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	var clipping model.Clipping
 	update, err := round.maskBuffer(func(encoded []int32, weight model.Weight) (err error) {
 		encoding := round.participation.GetEncoding()
-		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, rand.Reader)
+		clipping, err = round.client.history.EncodeUpdate(&round.opening.Manifest, encoded, global, trained, encoding,
+			weight, rand.Reader)
 		return err
 	})
 	if err != nil {

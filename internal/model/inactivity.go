@@ -124,15 +124,19 @@ func (rule *inactivityRule) isRegularized(global, trained float64) bool {
 		math.Abs(math.Abs(global)-math.Abs(trained)-fall) < shrinkageTolerance*fall
 }
 
+func (tensor *tensorUpdate) getSampledIndex(sampleIndex int) int {
+	return int(uint64(sampleIndex) * decaySampleStride % uint64(tensor.CountElements()))
+}
+
 // inferInactivityRule requires the tensor's summary.
 func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 	rule := inactivityRule{tolerance: max(decayTolerance, tensor.DType.GetSpacing(1))}
 	hasRepeatedMinimum := tensor.minTrained > 0 && tensor.minTrainedCount > 1
 	var globals, trainedValues, differences, factors, magnitudes, falls []float64
 	var difference, trained [1]float64
-	count := uint64(tensor.CountElements())
+	count := tensor.CountElements()
 	for index := range min(count, decaySampleCount) {
-		tensor.loadDifferences(difference[:], trained[:], int(index*decaySampleStride%count))
+		tensor.loadDifferences(difference[:], trained[:], tensor.getSampledIndex(index))
 		global := trained[0] - difference[0]
 		rule.hasZeroedValue = rule.hasZeroedValue || trained[0] == 0 && global != 0
 		globals = append(globals, global)
@@ -171,7 +175,7 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		rule.meanSquaredDifference = tensor.squaredNorm / float64(count)
 	}
 	rule.fitShrinkage(magnitudes, falls)
-	if rule.mayHaveBackground {
+	if rule.mayHaveBackground && !tensor.hasFittedFalls(trainedValues, differences) {
 		rule.oscillationLimit = rule.findOscillationLimit(trainedValues, differences)
 	}
 	return rule

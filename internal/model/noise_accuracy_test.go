@@ -96,8 +96,9 @@ func TestRegressionOnUnscaledFeaturesKeepsItsAccuracyFromZeros(t *testing.T) {
 }
 
 func TestRegressionOnUnscaledFeaturesKeepsItsAccuracyFromARandomStart(t *testing.T) {
-	knownissue.ExpectFailure(t, "small coefficients that fall from a random start pass for decayed weights",
-		func() error { return checkRegressionAccuracy(slices.Repeat([]float64{1, 300}, 100), 0, 0.1) })
+	if err := checkRegressionAccuracy(slices.Repeat([]float64{1, 300}, 100), 0, 0.1); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRegressionOnUncenteredFeaturesKeepsItsAccuracy(t *testing.T) {

@@ -235,8 +235,10 @@ func (buffer *blockBuffer) computeDeviations(tensor *tensorUpdate, noiseRatio fl
 				deviation = min(deviation, maxUnbiasedDeviation*trained[index])
 			}
 			isPadding := difference == 0 && trained[index] == 0 && tensor.mayBeScalarPadding(buffer.start+index)
-			if buffer.isInactive[rowIndex*buffer.columnCount+index] && !isPadding {
-				maxVariance := tensor.computeMaxFloorVariance(buffer.start + rowIndex*buffer.rowLength + index)
+			elementIndex := buffer.start + rowIndex*buffer.rowLength + index
+			if buffer.isInactive[rowIndex*buffer.columnCount+index] && !isPadding &&
+				!tensor.isFittedAmongDecayed(elementIndex, difference, trained[index]) {
+				maxVariance := tensor.computeMaxFloorVariance(elementIndex)
 				// An active column gives the unit of a class's row, but a short signed row may be that of a feature.
 				if column.activeCount == 0 || tensor.minTrained < 0 && buffer.rowLength < minClassRowLength {
 					// The weights of the line bound its unit, however few lines are inactive.

@@ -13,11 +13,13 @@ type testConsortium struct {
 	global   []byte
 	encoding Encoding
 	source   *rand.ChaCha8
+	// histories has one element for each workstation.
+	histories []*History
 }
 
 func newTestConsortium(file []byte) *testConsortium {
 	manifest, global := inferModel(file)
-	return &testConsortium{manifest, global, newDefaultEncoding(), rand.NewChaCha8([32]byte{})}
+	return &testConsortium{manifest, global, newDefaultEncoding(), rand.NewChaCha8([32]byte{}), nil}
 }
 
 // applyRound takes the next levels from the first workstation.
@@ -28,8 +30,12 @@ func (consortium *testConsortium) applyRound(trainedFiles ...[]byte) {
 	count := uint64(len(trainedFiles))
 	update := make([]int32, manifest.CountParameters())
 	aggregate := make([]int32, len(update))
-	for _, trained := range slices.Backward(trainedFiles) {
-		consortium.encoding.NormLevels = requireValue(manifest.EncodeUpdate(update, consortium.global, trained,
+	for len(consortium.histories) < len(trainedFiles) {
+		consortium.histories = append(consortium.histories, new(History))
+	}
+	for workstation, trained := range slices.Backward(trainedFiles) {
+		history := consortium.histories[workstation]
+		consortium.encoding.NormLevels = requireValue(history.EncodeUpdate(manifest, update, consortium.global, trained,
 			encoding, Weight{1, count}, consortium.source)).Levels
 		for index, value := range update {
 			aggregate[index] += value

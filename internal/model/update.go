@@ -33,6 +33,8 @@ type tensorUpdate struct {
 	clippingSquaredNorm float64
 	elementLimits       elementLimits
 	inactivity          inactivityRule
+	// previousValues holds the elements of the workstation's previous update, or is nil.
+	previousValues []storedWeight
 	// floor is the deviation of the noise on an inactive element, at a noise ratio of 1.
 	floor float64
 	// unknownUnitFloor limits it where no active element gives the unit, and reflectedFloor where it causes a bias.
@@ -68,6 +70,13 @@ type tensorSummary struct {
 func (manifest *Manifest) EncodeUpdate(
 	destination []int32, global, trained []byte, encoding Encoding, weight Weight, random io.Reader,
 ) (Clipping, error) {
+	return manifest.encodeUpdate(destination, global, trained, encoding, weight, random, nil)
+}
+
+// encodeUpdate reads and replaces history, unless that is nil.
+func (manifest *Manifest) encodeUpdate(
+	destination []int32, global, trained []byte, encoding Encoding, weight Weight, random io.Reader, history *History,
+) (Clipping, error) {
 	count := manifest.GetUpdateLength(encoding.Metrics)
 	if len(destination) != count {
 		return Clipping{}, fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
@@ -75,6 +84,9 @@ func (manifest *Manifest) EncodeUpdate(
 	update, err := manifest.parseUpdate(global, trained, encoding, weight)
 	if err != nil {
 		return Clipping{}, err
+	}
+	if history != nil {
+		history.loadPreviousValues(update.tensors)
 	}
 	if err := update.measureTensors(); err != nil {
 		return Clipping{}, err
@@ -85,6 +97,9 @@ func (manifest *Manifest) EncodeUpdate(
 	}
 	if err := update.drawIntegers(destination, random); err != nil {
 		return Clipping{}, err
+	}
+	if history != nil {
+		history.storeTrainedValues(update.tensors)
 	}
 	return update.describeClipping(), nil
 }
