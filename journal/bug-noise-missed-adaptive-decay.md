@@ -34,7 +34,7 @@ With PyTorch on real processes, the MLP and the transformer now give 7 or 8 erro
 
 **Failed attempts.** Counting every fall, or a gap in the magnitudes around zero, took raw means for decayed weights.
 
-**Cost.** These models stay within 1 point of plain averaging. A regression on unscaled features that starts from random values [is now ruined](bug-noise-ruins-raw-regressions.md).
+**Cost.** These models stay within 1 point of plain averaging. A regression on unscaled features [can be ruined](bug-noise-ruins-raw-regressions.md).
 
 **Open.** A vector with a few dozen absent codes gives too little evidence (`TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderAdam`, expected to fail).
 If Adam keeps its state and takes only 4 steps in a round, the weights fall too slowly, and models five rounds apart show the codes.

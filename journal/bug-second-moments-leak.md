@@ -28,6 +28,6 @@ Real processes with 4 workstations averaged 64 matrices of each kind, with 400 p
 | Standardized | 2 | [2 to 3](bug-growing-lines-taken-for-static.md) | 1 to 2 | 64 | 64 |
 
 **Failed attempt.** Without that rule and the one for static lines, centered indicators lost 1 to 8 points, but 53 matrices showed the codes again. The rule stays, because a larger ridge restores the accuracy
-of a published model, and nothing takes back a disclosed code.
+of a published model, and nothing takes back a disclosed code. For the same reason, symmetric matrices are left out of [the comparison with the previous update](bug-noise-ruins-raw-regressions.md).
 
 **Tests.** `TestNormalEquationsWithAbsentCodesKeepTheirAccuracyWithASmallRidge` is expected to fail. `TestSingularNormalEquationsHideRareCodesAndAreAccurateWithALargeRidge` checks the workaround.

@@ -16,9 +16,10 @@ const (
 	repetitionTolerance = 1.0 / 16
 	// A solver that converges leaves at most maxVanishedShare of a weight without data.
 	maxVanishedShare = 0x1p-16
-	// The weights that keep their sign must outnumber the others by minFittedScore, and by minFittedShare of both.
-	minFittedScore = 6
-	minFittedShare = 0.5
+	// The weights that keep their sign must outnumber the others by minFittedShare of both, and by more than
+	// minFittedDeviationCount standard deviations of random signs.
+	minFittedShare          = 0.5
+	minFittedDeviationCount = 3
 )
 
 type storedWeight struct {
@@ -139,7 +140,8 @@ func (tensor *tensorUpdate) hasFittedFalls(trainedValues, differences []float64)
 		}
 		testedCount++
 	}
-	return score >= minFittedScore && float64(score) >= minFittedShare*float64(testedCount)
+	count := float64(testedCount)
+	return float64(score) > max(minFittedShare*count, minFittedDeviationCount*math.Sqrt(count))
 }
 
 // isFittedAmongDecayed reports whether data has determined the element at index of a tensor with adaptive decay.
