@@ -297,6 +297,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
 | [A padded certificate blocked a restarted light gateway](bug-padded-certificate.md) | |
 | [Padded shard deliveries held a gigabyte of memory](bug-padded-deliveries.md) | |
+| [A lost round closed again if only part of the quorum had released shares](bug-partial-release-is-closed-again.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
 | [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
 | [One hospital could block every new validator](bug-quota-blocked-a-validator.md) | |

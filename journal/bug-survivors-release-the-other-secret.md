@@ -16,5 +16,6 @@
 - **Open:** The argument needs f+1 notices from after the loss. Dropout notices that the survivors held before it, or those of faulty validators, can close
   the round first (`node.TestEarlierDropoutNoticesDoNotCloseALostRound`, expected to fail). The failure notices leave as soon as a validator has caught up,
   which only shortens that race.
+- **Follow-up:** The argument also needs the notices of [validators that had not released yet](bug-partial-release-is-closed-again.md).
 - **Rejected:** Not counting such a validator's dropout notice stalls a round with one new machine and one dead validator. A release only after q
   validators have signed the credited set would close the gap, but adds a message delay to every round.

@@ -40,6 +40,13 @@ type releaseGuard struct {
 	// lastRound and lastClosure describe the last release. lastClosure is zero if only a bound on the round is known.
 	lastRound   uint64
 	lastClosure wire.Digest
+	// loadedRosterRound is the round of a loaded record with pendingClosure, until the validator has caught up.
+	loadedRosterRound uint64
+	// savingRosterRound and savedRosterRound are the rounds of the last started and finished write of recordRoster.
+	savingRosterRound, savedRosterRound uint64
+	// rejoinedRound is the round in whose uploads the validator has caught up after a loss of data, or 0. It is
+	// unknownReleaseRound from the loss until the validator has caught up.
+	rejoinedRound uint64
 
 	// mutex guards ReleaseStore and savedRound, because the workers of two rounds may run in any order.
 	mutex      sync.Mutex
@@ -55,6 +62,12 @@ func (guard *releaseGuard) loadRelease(currentRound uint64, isRestored bool) (er
 	guard.lastRound, guard.lastClosure, err = guard.ReleaseStore.LoadRelease()
 	_, hadRecord := guard.Store.Get(hasReleaseRecordKey)
 	hasRecord := err == nil
+	if guard.lastClosure == pendingClosure {
+		guard.loadedRosterRound = guard.lastRound
+		guard.lastRound--
+		guard.lastClosure = wire.Digest{}
+	}
+	guard.loadRejoinedRound(isRestored)
 	switch {
 	case hasRecord:
 	case !errors.Is(err, fs.ErrNotExist):
@@ -87,9 +100,11 @@ func (guard *releaseGuard) isReleasedRoundLost() bool {
 		current == guard.lastRound && guard.state.Phase == protocol.PhaseCheckIn && guard.lastClosure != unknownClosure
 }
 
-// isClosureLost reports whether the ledger has yet to close a round of which the validator may have released shares.
+// isClosureLost reports whether the ledger has yet to close a round of which the validator may have released shares,
+// or for whose close it may have voted before a loss of data.
 func (guard *releaseGuard) isClosureLost() bool {
-	return guard.isRoundReleased() && guard.state.Phase == protocol.PhaseSubmit
+	return guard.state.Phase == protocol.PhaseSubmit &&
+		(guard.isRoundReleased() || guard.state.Domain.Round == guard.rejoinedRound)
 }
 
 // isRoundReleased reports whether the validator may have released shares of the current round.

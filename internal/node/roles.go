@@ -80,6 +80,7 @@ func (manager *roleManager) startRoles() {
 		return
 	}
 	manager.deleteSecretsOfLostRounds()
+	manager.releases.finishCatchUp()
 	var shareKey *escrow.PrivateShareKey
 	if !manager.releases.isRoundReleased() {
 		shareKey = manager.shareKeys.findShareKey(state.Membership.Hospitals[self].ShareKey)
@@ -165,10 +166,13 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
 		manager.updateGateway(manager.updateIdleRound())
+		if state.Phase == protocol.PhaseSubmit && manager.isCertified(state.Roster.EntryIndex) {
+			manager.releases.recordRoster()
+		}
 		// The failure notice precedes the dropout notice, so f+1 of them abort the round before a quorum can close it.
 		if manager.releases.isClosureLost() && !state.HasFailureNoticeOf(identity.ValidatorIndex(roles.self)) {
 			roles.timer.SubmitLossNotice()
-		} else {
+		} else if state.Phase != protocol.PhaseSubmit || manager.releases.isRosterRecorded() {
 			roles.timer.UpdateNotice(getOwnStatus().AnnouncesWork(state.Domain.Round, state.Phase))
 		}
 	} else {

@@ -22,9 +22,9 @@ func (manager *roleManager) deleteSecrets() (err error) {
 	return err
 }
 
-// deleteSecretsOfLostRounds deletes the secrets if the ledger has lost a round whose shares the validator has released.
+// deleteSecretsOfLostRounds deletes the secrets if the ledger has lost a round whose shares may have been released.
 func (manager *roleManager) deleteSecretsOfLostRounds() {
-	if !manager.releases.isReleasedRoundLost() {
+	if !manager.releases.isReleasedRoundLost() && !manager.releases.isRosterLost() {
 		return
 	}
 	current := manager.state.Domain.Round

@@ -121,9 +121,9 @@ type FinalizedBlock struct {
 
 // Notice states that its author's deadline has passed and that every certificate it knew then is finalized.
 // An idle notice states instead that a change has waited for the idle timeout with nobody checked in, and a failure
-// notice that the recovery phase is overdue and that there is a reason to end it or, during the uploads, that its
-// author may have released shares of the round before a loss of data. An early notice is a roster notice that counts
-// only once every workstation has checked in.
+// notice that the recovery phase is overdue and that there is a reason to end it or, during the uploads, that the
+// round may have closed before its author lost data. An early notice is a roster notice that counts only once every
+// workstation has checked in.
 type Notice struct {
 	UnixMillis int64
 	// NormLevels is, in a dropout notice, the median of the reports of the author's own workstations.

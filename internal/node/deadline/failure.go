@@ -68,7 +68,7 @@ func (timer *Timer) UpdateFailureNotice(hasEvidenceOfLoss func() bool) {
 	}
 }
 
-// SubmitLossNotice states, once, that this validator may have released shares of a round that is in PhaseSubmit again.
+// SubmitLossNotice states, once, that the round, which is in PhaseSubmit, may have closed before a loss of data.
 func (timer *Timer) SubmitLossNotice() {
 	if timer.submittedKind == 0 {
 		timer.submitNotice(protocol.PayloadFailureNotice)

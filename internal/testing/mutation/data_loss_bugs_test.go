@@ -78,6 +78,14 @@ var dataLossBugs = []bug{{
 	original: "state.abortRound(errClosureLost)", replacement: "",
 	detectors: []string{"node.TestSurvivorsReleaseNoShareOfARoundThatAQuorumHasLost"},
 }, {
+	name: "data loss: only a release causes a failure notice", file: "node/release_guard.go",
+	original: "guard.state.Domain.Round == guard.rejoinedRound", replacement: "false",
+	detectors: []string{"node.TestPartiallyReleasedRoundIsNotClosedAgain"},
+}, {
+	name: "data loss: the share keys outlive a lost roster", file: "node/release_guard.go",
+	original: "guard.loadedRosterRound = guard.lastRound", replacement: "",
+	detectors: []string{"node.TestCheckInOfAPartiallyReleasedRoundIsRefused"},
+}, {
 	name: "data loss: f failure notices abort the uploads", file: "round/execute.go",
 	original: ">= state.Committee.GetThreshold()", replacement: ">= state.Committee.GetThreshold()-1",
 	detectors: []string{"node.TestFailureNoticesOfFaultyValidatorsDoNotAbortTheUploads"},
