@@ -3,12 +3,14 @@ package node_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -172,8 +174,10 @@ func repeatUploads(t *testing.T, recordCount int) *nodetest.Cluster {
 
 func TestCopiedQuorumReleasesNoShareUnderASecondClosure(t *testing.T) {
 	cluster := repeatUploads(t, 4)
-	if outcome := cluster.WaitForResult(cluster.Workstations[0]).Outcome; outcome != auditlog.OutcomeAborted {
-		t.Errorf("the lost round has outcome %q, expected an abort", outcome)
+	result := cluster.WaitForResult(cluster.Workstations[0])
+	if result.Outcome != auditlog.OutcomeAborted || !strings.Contains(result.AbortReason, "loss of data") {
+		t.Errorf("the lost round has outcome %q and reason %q, expected an abort for a loss of data",
+			result.Outcome, result.AbortReason)
 	}
 	for index := range cluster.Validators {
 		if hasReleasedShares(cluster, index) {
@@ -188,6 +192,13 @@ func TestValidatorReleasesNoShareUnderASecondClosure(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 	if hasReleasedShares(cluster, 0) || !hasReleasedShares(cluster, 1) {
 		t.Error("expected a release of shares only from the validators with an outdated record")
+	}
+	hasSentRecovery := slices.ContainsFunc(cluster.Delivered, func(envelope nodetest.Envelope) bool {
+		payloads := envelope.ListPayloads(protocol.PayloadRecovery)
+		return slices.ContainsFunc(payloads, func(payload protocol.Payload) bool { return payload.Author == 0 })
+	})
+	if !hasSentRecovery {
+		t.Error("validator 0 has sent no recovery message, expected one without shares")
 	}
 }
 
