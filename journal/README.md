@@ -269,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Members' unordered batches could fill a validator's disk](bug-members-fill-the-disk.md) | |
 | [Without disk space, faulty members made honest members' messages fail](bug-members-without-spool-space.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
+| [A validator downloaded a missing model three times at once](bug-missing-model-is-downloaded-three-times.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
 | [An open model proposal kept its approvers busy](bug-model-proposal-cost.md) | |

@@ -35,6 +35,10 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	}
 	var items []transfer.Item
 	for _, other := range missing {
+		// ListArtifacts repeats a model that is both current and retained, and each item is a separate download.
+		if slices.ContainsFunc(items, func(item transfer.Item) bool { return item.ID == other }) {
+			continue
+		}
 		// A download that has begun goes on, or a slow link would finish none.
 		if other == digest || service.artifacts.IsReceiving(other) {
 			request := wire.NewMessage(wire.KindArtifactRequest, other)

@@ -48,3 +48,33 @@ func TestArtifactsThatAllValidatorsLostDelayNoOther(t *testing.T) {
 		t.Errorf("validator 3 has not asked for the new model in %d requests", len(requested))
 	}
 }
+
+func TestEachMissingArtifactIsRequestedOnce(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	for range 3 {
+		cluster.RunRound(cluster.Workstations...)
+	}
+	cluster.RunFor(2 * time.Second)
+	validator := cluster.Validators[3]
+	validator.Stop()
+	names := validator.Disk.ListBlobs("artifacts-v1")
+	for _, name := range names {
+		validator.Disk.DeleteBlob("artifacts-v1/" + name)
+	}
+	requestCounts := map[string]int{}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindArtifactRequest {
+			requestCounts[nodetest.Decode[wire.Digest](envelope.Message.Header).String()]++
+		}
+	}
+	validator.Start()
+	cluster.RunFor(10 * time.Second)
+	for name, count := range requestCounts {
+		if count != 1 {
+			t.Errorf("the validator sent %d requests for artifact %s, expected 1", count, name)
+		}
+	}
+	if count := len(validator.Disk.ListBlobs("artifacts-v1")); count != len(names) {
+		t.Errorf("the validator holds %d artifacts, expected %d", count, len(names))
+	}
+}

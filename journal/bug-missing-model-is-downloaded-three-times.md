@@ -1,0 +1,10 @@
+# A validator downloaded a missing model three times at once
+
+- **Found by:** `simulation.TestStandbyRepeatsNoLateBatchOnASlowLink`, when an unrelated change shifted its schedule.
+- **Symptom:** A validator on a slow link lacked retained models for over a minute after the last round.
+- **Cause:** The list of artifacts names a model as current, as published and as retained. Each occurrence became a download from another peer.
+- **Fix:** Each digest is one item of the fetcher.
+- **Test:** `catchup.TestEachMissingArtifactIsRequestedOnce`.
+- **Cost:** A silent first source now costs its timeout, as for any other artifact.
+- **Limit:** With seeds 0 to 59, that test's schedule with uploads of 3 s failed 12 times before the fix, and fails with seeds 12, 16 and 43 after it. No credit is lost in them:
+  stripes and artifacts for the validator and its standby share the link, and the last ones miss the 60 s of the final catch-up.
