@@ -30,3 +30,22 @@ func TestOwnGatewayIsProbedBeforeThePhaseEnds(t *testing.T) {
 		t.Errorf("the probes after %v are %v, expected the own gateway after %v", delay, probes, 3*phaseLength/4)
 	}
 }
+
+// Without evidence of a failure, a second upload would only compete with the own gateway's batch for the link.
+func TestShortPhaseCausesNoSecondUpload(t *testing.T) {
+	const gracePeriod = 10 * time.Second
+	for name, standbys := range map[string][]Gateway{"standby": {standby}, "no standby": nil} {
+		t.Run(name, func(t *testing.T) {
+			driver := newScriptedDriver(4, standbys...)
+			request := Request{
+				Round: 1, Timeout: gracePeriod, GracePeriod: gracePeriod, PhaseEnd: startTime.Add(4 * time.Second),
+			}
+			upload := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
+			upload.runFor(0)
+			upload.attempts[0].RecordUploadStart(upload.now)
+			upload.attempts[0].RecordUploadEnd(upload.now, time.Second)
+			upload.runFor(gracePeriod - time.Second)
+			upload.requireSteps(t, "0@0s")
+		})
+	}
+}
