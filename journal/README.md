@@ -349,6 +349,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
 | [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | |
+| [A gateway's silent failure after the deadline costs the round on a slow link](bug-silent-failure-after-the-deadline.md) | |
 | [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
@@ -360,6 +361,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A standby's second batch cost a healthy hospital the round when its link slowed down](bug-standby-halves-a-slowed-link.md) | |
 | [A standby that had refused an upload as late was not asked again after the validator's crash](bug-standby-refusal-blocks-the-repeated-upload.md) | |
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
+| [A standby split simultaneous repeated uploads into several batches](bug-standby-splits-repeated-uploads.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [Validators that missed a lost close released a workstation's other secret (partly fixed)](bug-survivors-release-the-other-secret.md) | |

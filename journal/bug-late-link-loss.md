@@ -11,11 +11,12 @@
 - **Failed attempts.** Asking the standby after three quarters of the rest of the phase, without evidence of a failure. Both gateways
   then send their batches over one link. In the simulator, with 2,000,000 parameters, 20 Mbit/s and no fault, three of six runs lost a credit.
   Doing so only if the link was fast at the opening caused [another bug](bug-standby-halves-a-slowed-link.md).
-- **Still open** if the report and the standby's batch together outlast the grace period. In the simulator, that happens to a loss in the last 6 s
-  if a batch takes 5 s, and in the last 4 s on a fast link with a `grace_period` of 5 s. A faster report needs a shorter `ContactTimeout`, since
+- **Still open** if the report and the standby's batch together outlast the grace period. In the simulator, that can happen to a loss 5 s before the deadline
+  if a batch takes 5 s, and to one in the last second on a fast link with a `grace_period` of 5 s or less. A faster report needs a shorter `ContactTimeout`, since
   the gateway learns of a failed uplink from the validators' heartbeats.
 - **Tests.** `simulation.TestStandbyServesAfterALinkLossShortlyBeforeTheDeadline`, `TestStandbyServesAfterALinkLossAtAnyTimeBeforeTheDeadline`,
-  `TestStandbyRepeatsNoLateBatchOnASlowLink`, `deadline.TestUploadIsRepeatedAtTheStandbyLongAfterItsGatewayFellSilent` and
+  `TestStandbyServesAfterALateLinkLossWithAShortGracePeriod`, `TestStandbyRepeatsNoLateBatchOnASlowLink`,
+  `deadline.TestUploadIsRepeatedAtTheStandbyLongAfterItsGatewayFellSilent` and
   `TestSilentGatewayBesideAStandbyDelaysOnlyOneRound`. `simulation.TestStandbyServesAfterALateLinkLossOnASlowLink` and
-  `TestStandbyServesAfterALateLinkLossWithAShortGracePeriod` are expected failures.
+  `TestStandbyServesAfterALinkLossThatIsReportedAfterTheGracePeriod` are expected failures.
 - **Cost.** The round in which such a gateway fails lasts up to `grace_period` longer, and all of it if one of its workstations drops out.

@@ -7,7 +7,7 @@
   countersigned at once. The first gateway resumed, and neither batch arrived within the grace period.
 - **Fix.** A heartbeat that becomes late after the deadline starts no repetition. A closed connection, "not ready" or 3 s of silence does.
   The trial's script now passes with a validator and with a member, and the standby sends no batch.
-- **Cost.** If a gateway hangs for good after the deadline, its standby gets the update 2 s later.
+- **Cost.** If a gateway hangs for good after the deadline, its standby gets the update 2 s later, which [can cost the round](bug-silent-failure-after-the-deadline.md).
 - **Limit.** A pause of over 3 s, or one of 1 s before the deadline, still causes a second batch, as the failover rules state.
   A workstation cannot tell it from a failure.
 - **Test.** `failover.TestLateHeartbeatAfterThePhaseRepeatsNoUpload`.

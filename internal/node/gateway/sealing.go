@@ -66,6 +66,8 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		// Each batch takes half of the time that is left, so few are needed, and a slow upload delays none too long.
 		latest := sealer.getGraceStart().Add(sealer.getGracePeriod() - rule.batchTime)
 		sealTime = waiting.oldestReadyAt.Add(latest.Sub(waiting.oldestReadyAt) / 2)
+	} else if rule.isDue && sealer.isCollectingRepeatedUploads(ready, rule, waiting) {
+		sealTime = sealer.computeCollectionEnd(rule, waiting)
 	}
 	if now := sealer.Host.Now(); sealTime.After(now) {
 		sealer.RequestUpdate(sealTime.Sub(now))

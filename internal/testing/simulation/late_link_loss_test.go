@@ -104,14 +104,52 @@ func TestStandbyServesAfterALinkLossAtAnyTimeBeforeTheDeadline(t *testing.T) {
 
 func TestStandbyServesAfterALateLinkLossWithAShortGracePeriod(t *testing.T) {
 	t.Parallel()
+	schedule, _ := newShortPhaseSchedule(0)
+	schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
+	schedule.Settings.GracePeriod = membership.Duration(5 * time.Second)
+	addLinkLoss(schedule, simulation.FaultSendFailure)
+	requireCount(t, runSchedule(t, schedule), "receipts", shortPhaseRoundCount*workstationsPerRound)
+}
+
+func TestStandbyServesAfterALinkLossThatIsReportedAfterTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "a late link loss costs the round with a short grace period", func() error {
 		schedule, _ := newShortPhaseSchedule(0)
 		schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
-		schedule.Settings.GracePeriod = membership.Duration(5 * time.Second)
+		schedule.Settings.GracePeriod = membership.Duration(3 * time.Second)
 		addLinkLoss(schedule, simulation.FaultSendFailure)
 		const expected = shortPhaseRoundCount * workstationsPerRound
 		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
 			return fmt.Errorf("%d receipts, expected %d", actual, expected)
+		}
+		return nil
+	})
+}
+
+// newFailureAfterDeadlineSchedule starts the fault about 0.3 s after the deadline, during a batch of about 6 s.
+func newFailureAfterDeadlineSchedule(kind simulation.FaultKind) *simulation.Schedule {
+	schedule, hospital := newShortPhaseSchedule(1)
+	schedule.RoundCount = 1
+	useSlowLink(schedule, hospital)
+	hospital.LinkBytesPerSecond = 16_000_000 / 8
+	addLinkLoss(schedule, kind)
+	schedule.Faults[0].Delay = time.Duration(schedule.Settings.SubmitTimeout) + 300*time.Millisecond
+	return schedule
+}
+
+func TestStandbySendsOneBatchAfterACrashOnASlowLink(t *testing.T) {
+	t.Parallel()
+	result := runSchedule(t, newFailureAfterDeadlineSchedule(simulation.FaultCrash))
+	requireCount(t, result, "receipts", workstationsPerRound)
+	requireCount(t, result, "standby batches", 1)
+}
+
+func TestStandbyServesAfterALinkLossInTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a link loss after the deadline costs the round on a slow link", func() error {
+		schedule := newFailureAfterDeadlineSchedule(simulation.FaultIsolation)
+		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != workstationsPerRound {
+			return fmt.Errorf("%d receipts, expected %d", actual, workstationsPerRound)
 		}
 		return nil
 	})
