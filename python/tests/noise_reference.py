@@ -1,14 +1,14 @@
 """A NumPy reference for the default noise on an F32 or F64 tensor of a network.
 
-It omits the rules for L1 penalties, scaled rows, tables per class and covariances.
+It omits the rules for L1 penalties, adaptive decay, scaled rows, tables per class and covariances.
 """
 
 import itertools
 import math
-from statistics import NormalDist
 from typing import Any, NamedTuple
 
 import numpy as np
+import torch
 
 NOISE_RATIO = 0.5
 BLOCK_LENGTH = 2**17
@@ -115,8 +115,8 @@ def are_raw_statistics(values: Any, differences: Any) -> bool:
     return bool(exponents[0].var() > 4.5 and np.corrcoef(exponents)[0, 1] > 0.6)
 
 
-def compute_least_spread(previous: Any, differences: Any) -> Any:
-    """Return the least variances of the second term, which are 0 unless the matrix previous looks like weights."""
+def find_squared_weight_scale(previous: Any, differences: Any) -> float:
+    """Return the upper quartile of the squares of the matrix previous if it looks like weights, and otherwise 0."""
     indexes = list_sample_indexes(previous.size)
     sample = np.sort(previous.ravel()[indexes])
     upper_index = 3 * sample.size // 4
@@ -126,8 +126,23 @@ def compute_least_spread(previous: Any, differences: Any) -> Any:
     is_raw = is_vector and are_raw_statistics(previous.ravel()[indexes], differences.ravel()[indexes])
     if sample.size < 16 or (has_offset and not is_long_signed_vector) or is_raw:
         return 0
-    squared_norm = np.sum(differences**2)
-    return np.minimum(previous**2, np.sort(sample**2)[upper_index]) * min(1, squared_norm / np.sum(previous**2))
+    return float(np.sort(sample**2)[upper_index])
+
+
+def find_static_lines(previous: Any, trained: Any) -> Any:
+    """Return which elements are in a row or column of a block that changes far less than the whole matrix."""
+    squares = np.square(trained - previous)
+    max_mean_square, mean_squared_weight = squares.mean() / 64, np.mean(previous**2)
+    is_static = np.zeros(trained.shape, bool)
+    for block, axis in itertools.product(list_blocks(*trained.shape), (0, 1)):
+        values = trained[block]
+        if values.shape[axis] < 8 or values.shape[1 - axis] == 1:
+            continue
+        terms = [squares[block], values**2, previous[block] ** 2, values, np.abs(values)]
+        mean_square, trained_square, previous_square, mean, magnitude = np.mean(terms, axis=axis + 1, keepdims=True)
+        value_share = np.minimum(1, np.minimum(trained_square, previous_square) / mean_squared_weight)
+        is_static[block] |= (mean_square <= max_mean_square * value_share) & (np.abs(mean) <= 0.75 * magnitude)
+    return is_static
 
 
 def bound_variances(variances: Any, trained: Any) -> Any:
@@ -146,6 +161,9 @@ def compute_noise(previous: Any, trained: Any, *, is_statistic: bool, factor: fl
     previous, trained = (values.astype(np.float64).reshape(row_count, -1) for values in (previous, trained))
     squares = np.square(trained - previous)
     is_active = ~find_inactive_elements(previous.ravel(), trained.ravel()).reshape(trained.shape)
+    squared_weight_scale = find_squared_weight_scale(previous, trained - previous)
+    if squared_weight_scale:
+        is_active &= ~find_static_lines(previous, trained)
     if trained.min() < 0 and not is_statistic:
         differences = trained - previous
         residuals = differences - fit_slope(previous.ravel(), differences.ravel()) * previous
@@ -161,6 +179,8 @@ def compute_noise(previous: Any, trained: Any, *, is_statistic: bool, factor: fl
             has_raw_coefficients = not are_raw_statistics(trained[0, sample], (trained - previous)[0, sample])
         code_quantile = find_quantile(squares[is_active], 0.75) if has_raw_coefficients else quartile
         typical_square = min((4 * code_quantile) ** 2, mean_square)
+        if row_count > 1:
+            typical_square = max(typical_square, min(mean_square, squared_weight_scale))
         if trained.min() >= 0 or trained.size <= 256:
             share = float(mean_square <= (12 * quartile) ** 2)
     squared_floor = min(typical_square, 4 * squares.sum() / max(1, np.sum(~is_active)))
@@ -168,9 +188,13 @@ def compute_noise(previous: Any, trained: Any, *, is_statistic: bool, factor: fl
     has_decoys = np.zeros(trained.shape, bool)
     has_unknown_unit = np.full(trained.shape, trained.min() < 0 and trained.shape[1] < 32)
     variances = squares.copy()
+    line_squares = np.zeros(trained.shape)
     for block in list_blocks(*trained.shape):
         variances[block] += share * compute_spread(previous[block], squares[block])
         has_unknown_unit[block] |= ~is_active[block].any(axis=0)
+        row_squares = np.mean(previous[block] ** 2, axis=1, keepdims=True)
+        column_squares = np.abs(previous[block]).mean(axis=0) ** 2
+        line_squares[block] = np.where(is_active[block].any(axis=0), row_squares, column_squares)
         for axis in (0, 1):
             counts = is_active[block].sum(axis=axis, keepdims=True)
             sums = squares[block].sum(axis=axis, keepdims=True, where=is_active[block])
@@ -180,8 +204,10 @@ def compute_noise(previous: Any, trained: Any, *, is_statistic: bool, factor: fl
         sparsity = min(1, 2 * np.mean(~is_active))
         unit_share = max(sparsity / 4, has_raw_coefficients * 0.75 * sparsity**2)
         max_floor = np.square(4 * sparsity * find_quantile(squares[is_active], unit_share))
-        floors[has_unknown_unit] = np.minimum(floors[has_unknown_unit], max_floor)
-    variances = NOISE_RATIO**2 * np.maximum(variances, squares + compute_least_spread(previous, trained - previous))
+        max_floors = np.maximum(max_floor, np.minimum(squared_weight_scale, line_squares))
+        floors[has_unknown_unit] = np.minimum(floors, max_floors)[has_unknown_unit]
+    least_spread = np.minimum(previous**2, squared_weight_scale) * min(1, squares.sum() / np.sum(previous**2))
+    variances = NOISE_RATIO**2 * np.maximum(variances, squares + least_spread)
     floors *= NOISE_RATIO**2
     # Half of the floor's variance in a line without an active element goes to decoys.
     decoy_probability = squared_floor / typical_square / 12 if typical_square else 0
@@ -212,7 +238,7 @@ def compute_normal_scores(errors: Any, noises: list[Noise], rounding_variances: 
     tails = np.zeros(indexes.size)
     for is_decoy in itertools.product([False, True], repeat=len(noises)):
         deviations = np.sqrt(variances[indexes] + (samples * is_decoy) @ decoy_variances)
-        erfcs = np.vectorize(math.erfc, otypes=[float])(np.abs(errors[indexes]) / deviations / math.sqrt(2))
+        erfcs = torch.from_numpy(np.abs(errors[indexes]) / math.sqrt(2) / deviations).erfc_().numpy()
         tails += np.where(is_decoy, probabilities, 1 - probabilities).prod() * erfcs.mean(axis=0) / 2
-    scores[indexes] = np.copysign([NormalDist().inv_cdf(max(tail, 1e-300)) for tail in tails], errors[indexes])
+    scores[indexes] = np.copysign(torch.special.ndtri(torch.from_numpy(tails.clip(1e-300))).numpy(), errors[indexes])
     return scores
