@@ -32,6 +32,7 @@ With PyTorch on real processes, the MLP and the transformer now give 7 or 8 erro
 **Tests.** `TestAdaptiveOptimizersWithPenaltiesDoNotShowRareCodes`, `TestLayerAfterANormalizationDoesNotShowRareCodes` and `TestLayerWithFewAbsentCodesDoesNotShowRareCodes` failed before.
 `TestUnchangedWeightsGetNoiseIfAllOthersFall` and `TestColumnsInASmallUnitAreNotStatic` guard the new rules.
 `test_pytorch_network_learns_to_detect_lesions` failed until its NumPy reference had the rules of the last two cases too. Its limits are unchanged.
+Its check of the noise's norm assumes independent elements, but up to 530,000 now share the decoy factors of their lines, which failed one run in three. That check now takes 32,768 of them per tensor.
 
 **Failed attempts.** Counting every fall, or a gap in the magnitudes around zero, took raw means for decayed weights.
 

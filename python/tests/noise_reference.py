@@ -13,6 +13,7 @@ import torch
 NOISE_RATIO = 0.5
 BLOCK_LENGTH = 2**17
 DECOY_SAMPLE_COUNT = 64
+MAX_DECOY_SCORE_COUNT = 2**15
 
 
 class Noise(NamedTuple):
@@ -242,3 +243,12 @@ def compute_normal_scores(errors: Any, noises: list[Noise], rounding_variances: 
         tails += np.where(is_decoy, probabilities, 1 - probabilities).prod() * erfcs.mean(axis=0) / 2
     scores[indexes] = np.copysign(torch.special.ndtri(torch.from_numpy(tails.clip(1e-300))).numpy(), errors[indexes])
     return scores
+
+
+def subsample_decoy_scores(scores: Any, noises: list[Noise]) -> Any:
+    """Return all scores without a decoy variance, and at most MAX_DECOY_SCORE_COUNT others.
+
+    The elements of a line share one decoy factor, so the norm of many varies more than that of independent values.
+    """
+    indexes = np.flatnonzero(sum(noise.decoy_variances for noise in noises))
+    return np.delete(scores, np.random.default_rng(0).permutation(indexes)[MAX_DECOY_SCORE_COUNT:])
