@@ -106,7 +106,11 @@ def read_evaluate_reply(content: RecordDict) -> dict[str, float]:
 
 def read_train_reply(content: RecordDict) -> tuple[Tensors, Any, dict[str, Any]]:
     """Return the tensors, the sample count and the metrics of either client API."""
-    return _read_fit_reply(content) if "fitres.parameters" in content else _read_message_reply(content)
+    read_reply = _read_fit_reply if "fitres.parameters" in content else _read_message_reply
+    tensors, sample_count, metrics = read_reply(content)
+    if isinstance(sample_count, float) and sample_count.is_integer():
+        sample_count = int(sample_count)
+    return tensors, sample_count, metrics
 
 
 def _merge_metric_records(content: RecordDict) -> dict[str, Any]:

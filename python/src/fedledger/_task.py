@@ -1,5 +1,6 @@
 """One round, as a trainer sees it."""
 
+import hashlib
 import numbers
 import os
 from collections.abc import Callable, Mapping
@@ -70,7 +71,8 @@ class Task:
         """Replace the file `name` in `state_directory` atomically, and sync it."""
         if self.state_directory is None:
             raise RuntimeError("state_directory is None: the agent is older than this package")
-        temporary_path = self.state_directory / f"{name}.partial"
+        # The digest avoids the names of other states. It is constant, so a killed call's file is overwritten.
+        temporary_path = self.state_directory / f".partial-{hashlib.sha256(os.fsencode(name)).hexdigest()[:32]}"
         with temporary_path.open("wb") as file:
             file.write(content)
             file.flush()

@@ -192,3 +192,24 @@ def test_tested_versions_are_the_ends_of_the_declared_range() -> None:
     )
     extras = tomllib.loads((directory / "pyproject.toml").read_text())["project"]["optional-dependencies"]
     assert extras["flower"] == [f"flwr>=1.{oldest},<1.{int(newest) + 1}"]
+
+
+def create_counting_adapter(sample_count: float) -> Adapter:
+    def train(message: Message, context: Context) -> Message:
+        metrics = MetricRecord({"num-examples": sample_count})
+        return Message(RecordDict({"arrays": message.content["arrays"], "metrics": metrics}), reply_to=message)
+
+    app = ClientApp()
+    app.train()(train)
+    return Adapter(app)
+
+
+def test_integral_float_is_a_sample_count() -> None:
+    run_round(create_counting_adapter(10.0))
+    assert read_metadata() == {"fedledger.sample_count": "10"}
+
+
+@pytest.mark.parametrize("sample_count", [10.5, 0.0, float("nan"), float("inf")])
+def test_other_floats_are_not_sample_counts(sample_count: float) -> None:
+    with pytest.raises(ValueError, match="expected a positive integer"):
+        run_round(create_counting_adapter(sample_count))
