@@ -10,10 +10,14 @@ import (
 )
 
 func TestCreditOfAFormerNameIsFetchedAgain(t *testing.T) {
-	runInVirtualTime(t, checkCreditOfAFormerName)
+	runInVirtualTime(t, func(t *testing.T) { checkCreditOfAFormerName(t, false) })
 }
 
-func checkCreditOfAFormerName(t *testing.T) {
+func TestCreditOfAReassignedNameIsFetchedAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) { checkCreditOfAFormerName(t, true) })
+}
+
+func checkCreditOfAFormerName(t *testing.T, isNameReassigned bool) {
 	cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
 	cluster.firewalls[0].AllowedAddresses = cluster.addresses
 	client, stopAgent := startSocketTest(cluster)
@@ -29,6 +33,13 @@ func checkCreditOfAFormerName(t *testing.T) {
 	key, err := keyfile.LoadIdentity(string(directory))
 	requireNoError(t, err)
 	enrollments := []governance.Enrollment{{Name: "renamed", Key: key.GetPublicKey(), MaxSampleCount: 100}}
+	if isNameReassigned {
+		otherKey, err := keyfile.CreateIdentity(t.TempDir())
+		requireNoError(t, err)
+		cluster.submitAction(0, governance.Action{Enroll: []governance.Enrollment{
+			{Name: expected.Workstation, Key: otherKey.GetPublicKey(), MaxSampleCount: 100},
+		}})
+	}
 	cluster.submitAction(0, governance.Action{Revoke: []string{expected.Workstation}})
 	outcome := cluster.submitAction(0, governance.Action{Enroll: enrollments})
 	requireNoError(t, cluster.newOperator(0).WaitForRoundEnd(t.Context(), outcome.Round))

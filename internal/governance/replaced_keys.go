@@ -33,6 +33,11 @@ func (keys ReplacedKeys) ContainsKey(key identity.PublicKey) bool {
 	return false
 }
 
+// GetReplacedKeys returns the keys that the enrollments of hospital have overwritten. The caller must not modify them.
+func (executor *Executor) GetReplacedKeys(hospital string) ReplacedKeys {
+	return executor.state.ReplacedKeys[hospital]
+}
+
 // recordReplacedKeys precedes the commit of edited, the result of an action of hospital.
 func (executor *Executor) recordReplacedKeys(hospital string, edited *excerpt) {
 	var prefixes []byte

@@ -34,14 +34,18 @@ func (session *Session) advanceSubmission() {
 func (session *Session) answerFromEndedRound(name string) {
 	node := session.node
 	request := session.pending
-	formerNames := listFormerNames(node.state.Membership.Workstations, session.key, name)
+	names := append([]string{name}, listFormerNames(node.state.Membership.Workstations, session.key, name)...)
+	hospitals := node.listReplacingHospitals(session.key)
 	ledger := node.state.Domain.Ledger
 	session.respondFromEndedRound(func(
 		start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string,
 	) *protocol.Response {
-		offset := auditlog.FindContribution(entries, name)
+		offset := -1
+		if len(names) > 1 || len(hospitals) > 0 {
+			offset = findSignedContribution(entries, append(names, hospitals...), session.key, ledger)
+		}
 		if offset < 0 {
-			offset = findSignedContribution(entries, formerNames, session.key, ledger)
+			offset = auditlog.FindContribution(entries, name)
 		}
 		if offset >= 0 && request.Operation != protocol.SubmitCheckIn {
 			return node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
