@@ -174,6 +174,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [A renamed workstation called a credited round `late`](bug-credit-of-former-name.md) | |
+| [A renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
@@ -219,6 +220,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
 | [The floor of the noise used the unit of other elements](bug-floor-used-another-unit.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
+| [The Flower adapter refused `num-examples` of 10.0](bug-flower-float-sample-count.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
@@ -237,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`--keep` deleted the archives of the current history](bug-keep-deletes-current-history.md) | |
 | [Server momentum made a Keras variance negative](bug-keras-statistics-undetected.md) | |
 | [An interrupted search of the log remembered a key of a lost round](bug-key-search-keeps-a-lost-key.md) | |
+| [Killed agents left partial files for good](bug-killed-agent-leaves-partial-files.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
@@ -268,6 +271,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A member's workstations never found its new gateway](bug-member-workstations-stranded.md) | |
 | [Members' unordered batches could fill a validator's disk](bug-members-fill-the-disk.md) | |
 | [Without disk space, faulty members made honest members' messages fail](bug-members-without-spool-space.md) | |
+| [The checks of missed rounds never caught up on a part-time workstation](bug-missed-round-checks-never-catch-up.md) | |
 | [An honest copy without its index was called tampered](bug-missing-index-called-tampered.md) | |
 | [A validator downloaded a missing model three times at once](bug-missing-model-is-downloaded-three-times.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
@@ -287,6 +291,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
 | [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | |
 | [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |
+| [A directory `rounds/2026` stopped the agent](bug-numeric-name-in-rounds.md) | |
 | [One wiped validator fails a round on very slow links](bug-one-notice-fails-a-slow-recovery.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
 | [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
@@ -339,6 +344,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A round without a check-in stalled the consortium](bug-round-without-check-in.md) | |
 | [`--run-config` misread a comma or a `#`](bug-run-config-comma-and-comment.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
+| [`save_state` deleted another state](bug-save-state-deletes-another-state.md) | |
 | [A second `confirm-loss` discarded the first](bug-second-loss-confirmation.md) | |
 | [Second moments show a lone patient and rare centered codes](bug-second-moments-leak.md) | |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |

@@ -144,5 +144,9 @@ func (directory Directory) acquire() (release func(), err error) {
 		release()
 		return nil, err
 	}
+	// Other commands may be writing beside these two files, but only the lock's holder writes them and the records.
+	durable.RemovePartialFiles(string(directory), filepath.Base(directory.getTrustPath()))
+	durable.RemovePartialFiles(string(directory), filepath.Base(directory.getConflictPath()))
+	durable.RemovePartialFiles(directory.getRoundsPath(), "*")
 	return release, nil
 }

@@ -18,8 +18,8 @@ import (
 const (
 	missedRoundReason = "the agent was stopped or disconnected"
 	// A proof of absence holds the round's entries, about 600 bytes for each contribution. checkDelayPerContribution
-	// therefore limits the checks to about 6 KB/s.
-	checkDelayPerContribution = 100 * time.Millisecond
+	// therefore limits the checks to about 12 KB/s, at which an agent that runs 40 hours a week catches up.
+	checkDelayPerContribution = 50 * time.Millisecond
 	minCheckDelay             = 250 * time.Millisecond
 	// maxBacklogSizeForCheck is the size of the backlog from which no missed round is added to it.
 	maxBacklogSizeForCheck = 8

@@ -3,6 +3,7 @@ package agent
 import (
 	"os"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/workstation"
 )
@@ -107,4 +108,16 @@ func TestMissedRoundsBecomeAbsentAcrossARestart(t *testing.T) {
 		cluster.startAgent(0)
 		waitForOutcomes(t, directory, expected)
 	})
+}
+
+func TestCheckDelaysOfAWeekFitInWorkingHours(t *testing.T) {
+	const week, uptime, roundPeriod = 7 * 24 * time.Hour, 40 * time.Hour, 10 * time.Minute
+	var totalDelay time.Duration
+	for range (week - uptime) / roundPeriod {
+		totalDelay += computeCheckDelay(&workstation.Result{ContributionCount: 2400})
+	}
+	// A quarter of the uptime remains for the downloads, and for the first round after each start.
+	if maxDelay := uptime * 3 / 4; totalDelay > maxDelay {
+		t.Errorf("the delays between checks total %s a week, expected at most %s", totalDelay, maxDelay)
+	}
 }

@@ -167,7 +167,8 @@ func (directory Directory) listRecordRounds() ([]uint64, error) {
 	}
 	var rounds []uint64
 	for _, entry := range entries {
-		if round, err := strconv.ParseUint(strings.TrimSuffix(entry.Name(), ".json"), 10, 64); err == nil && round > 0 {
+		round, err := strconv.ParseUint(strings.TrimSuffix(entry.Name(), ".json"), 10, 64)
+		if err == nil && round > 0 && entry.Name() == filepath.Base(directory.getRecordPath(round)) {
 			rounds = append(rounds, round)
 		}
 	}

@@ -124,6 +124,17 @@ func (file partialFile) removeOtherPartialFiles() {
 	}
 }
 
+// RemovePartialFiles deletes what killed calls have left for the names in directory that match namePattern, as in
+// filepath.Match. The caller must exclude concurrent writers. It ignores failures, because nothing reads such files.
+func RemovePartialFiles(directory, namePattern string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if isPartial, _ := filepath.Match(getPartialPrefix(namePattern)+"*", entry.Name()); isPartial {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
+}
+
 func (file partialFile) commitFile() error {
 	err := errors.Join(file.Sync(), file.Close())
 	if err != nil {
