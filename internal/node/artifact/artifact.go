@@ -22,6 +22,8 @@ type Cache struct {
 	readers map[wire.Digest][]func(data []byte)
 	// copies holds the last content read, for as long as a slow download keeps it in memory.
 	copies map[wire.Digest]weakBytes
+	// pendingWrites holds the digest of each write in progress.
+	pendingWrites []wire.Digest
 }
 
 // weakBytes is a slice that does not keep its array alive.
@@ -54,14 +56,22 @@ func GetBlobName(digest wire.Digest) string { return blobDirectory + "/" + diges
 // Has reports whether the artifact with digest is stored.
 func (cache *Cache) Has(digest wire.Digest) bool { return cache.digests[digest] }
 
+// IsWriting reports whether a write of the artifact with digest is in progress.
+func (cache *Cache) IsWriting(digest wire.Digest) bool {
+	return slices.Contains(cache.pendingWrites, digest)
+}
+
 // Write stores data, whose hash is digest, and calls done once it is synced.
 func (cache *Cache) Write(digest wire.Digest, data []byte, done func()) {
 	isStored := cache.Has(digest)
+	cache.pendingWrites = append(cache.pendingWrites, digest)
 	cache.host.Go(func() func() {
 		if !isStored {
 			cache.store.WriteBlob(GetBlobName(digest), data)
 		}
 		return func() {
+			index := slices.Index(cache.pendingWrites, digest)
+			cache.pendingWrites = slices.Delete(cache.pendingWrites, index, index+1)
 			if !isStored {
 				cache.digests[digest] = true
 			}

@@ -16,7 +16,8 @@ import (
 func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 	digests, sizeBytes := service.ListArtifacts()
 	missing := slices.DeleteFunc(digests, func(digest wire.Digest) bool {
-		return service.Artifacts.Has(digest) || service.isWriting[digest] || slices.Contains(computedDigests, digest)
+		return service.Artifacts.Has(digest) || service.Artifacts.IsWriting(digest) ||
+			slices.Contains(computedDigests, digest)
 	})
 	if len(missing) == 0 {
 		service.artifacts.Update()
@@ -55,7 +56,7 @@ func (service *Service) fetchArtifact(computedDigests []wire.Digest) {
 // GetArtifactProgress returns how often all peers have been asked for the missing artifact with digest, and whether its
 // bytes are arriving or being stored.
 func (service *Service) GetArtifactProgress(digest wire.Digest) (passCount int, isArriving bool) {
-	return service.countPasses(digest), service.artifacts.IsReceiving(digest) || service.isWriting[digest]
+	return service.countPasses(digest), service.artifacts.IsReceiving(digest) || service.Artifacts.IsWriting(digest)
 }
 
 // MayPeerHoldArtifact reports whether a connected validator has yet to deny that it has the artifact with digest.
@@ -99,13 +100,9 @@ func (service *Service) handleArtifact(from identity.PublicKey, digest wire.Dige
 			return nil, fmt.Errorf("an artifact of %d bytes has digest %v, expected %v", len(body), actual, digest)
 		}
 		return func() {
-			service.isWriting[digest] = true
 			delete(service.artifactAttemptCounts, digest)
 			delete(service.artifactDenials, digest)
-			service.Artifacts.Write(digest, body, func() {
-				delete(service.isWriting, digest)
-				service.RequestUpdate(0)
-			})
+			service.Artifacts.Write(digest, body, func() { service.RequestUpdate(0) })
 		}, nil
 	})
 }

@@ -69,7 +69,6 @@ type Service struct {
 	// artifactDenials holds, for each missing artifact, the peers that have answered that they lack it.
 	artifactDenials map[wire.Digest][]identity.PublicKey
 	artifactRetryAt time.Time
-	isWriting       map[wire.Digest]bool
 	served          map[servedKey]*servedRequest
 
 	// reported holds the epochs that peers have proven, and those of mergedTrust, the certifier's last known verifier.
@@ -117,7 +116,6 @@ func New(config Config) *Service {
 		heightAt:              config.Host.Now(),
 		artifactAttemptCounts: map[wire.Digest]int{},
 		artifactDenials:       map[wire.Digest][]identity.PublicKey{},
-		isWriting:             map[wire.Digest]bool{},
 		served:                map[servedKey]*servedRequest{},
 		reported:              config.Certifier.GetVerifier(),
 		exchanges:             map[identity.PublicKey]historyExchange{},

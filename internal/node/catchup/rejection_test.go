@@ -52,7 +52,6 @@ func newArtifactFixture() *artifactFixture {
 		},
 		artifactAttemptCounts: map[wire.Digest]int{},
 		artifactDenials:       map[wire.Digest][]identity.PublicKey{},
-		isWriting:             map[wire.Digest]bool{},
 	}
 	fixture.service.artifacts = newFetcher(fixture.service.Config, wire.KindArtifact)
 	return fixture
