@@ -200,6 +200,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
 | [`doctor` read the frozen ledger of an upgraded standby](bug-doctor-read-a-frozen-ledger.md) | |
+| [The runner charged two rounds' egress to one](bug-egress-charged-to-an-earlier-round.md) | |
 | [An emptied or copied quorum released both secrets of a workstation](bug-emptied-quorum-keeps-share-keys.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
@@ -231,6 +232,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The heap that grew for 500 rounds is no leak](bug-heap-growth.md) | |
 | [A light gateway with a hung disk stayed ready](bug-hung-disk-stays-ready.md) | |
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
+| [A validator fetched the initial model while it wrote its own copy](bug-initial-model-fetched-during-its-write.md) | |
 | [A batch that a restart interrupted kept its slot](bug-interrupted-batch-keeps-its-slot.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [A workstation never returned to a working gateway that was not ready](bug-isolated-gateway-lockout.md) | |

@@ -61,7 +61,12 @@ func (watcher *watcher) recordStatus(status *protocol.Status) Position {
 		}
 	}
 	accountingRound := watcher.getAccountingRound()
-	watcher.meter.addEgress(accountingRound, status.EgressBytes)
+	egressRound := accountingRound
+	// From the roster on, a validator sends a round's shards even if it does not yet serve the previous result.
+	if previous := watcher.lastStatus; previous != nil && previous.Phase > protocol.PhaseCheckIn {
+		egressRound = max(egressRound, int(previous.Round))
+	}
+	watcher.meter.addEgress(egressRound, status.EgressBytes)
 	watcher.publishProgress(status, position, servedRound)
 	if servedRound >= accountingRound {
 		watcher.meter.finishRound(accountingRound)

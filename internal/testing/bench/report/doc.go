@@ -44,6 +44,7 @@
 //   - max_validator_rss_bytes, max_runner_rss_bytes: The kernel's peak for the round.
 //   - peak_memory_bytes: The largest sum over one machine's runner and validators, sampled every 200 ms.
 //   - max_validator_descriptor_count, max_runner_descriptor_count, max_validator_disk_bytes: At the end of the round.
-//   - max_egress_bytes: The most that one validator, with its standby, sent to its peers.
+//   - max_egress_bytes: The most that one validator, with its standby, sent to its peers until it served the result
+//     or executed the next roster.
 //   - batch_count, ordered_bytes, recovery_message_count, view_change_count: As the validators count them.
 package report
