@@ -17,10 +17,19 @@ import (
 // cacheVersion must increase when the rules or the stored types change within one protocol version.
 const cacheVersion = 1
 
+// compatibleCacheVersions lists, by version, the earlier ones whose values it reads, so that an upgrade needs no
+// archived segment. A version belongs here only if each prefix that it has cached is valid under the current rules and
+// gives the same value. 3.1 cached no prefix with an upgrade to protocol 4 or an open investigation.
+var compatibleCacheVersions = map[string][]string{"audit-4.1": {"audit-3.1"}}
+
 // cache holds values that follow from a verified prefix of a log, by the root of that prefix. It belongs to the user
 // and is outside the copy, so that whoever supplies a copy cannot supply the verdict on it. Each value can be computed
-// again, so a failure to store or read one costs only time. The zero value stores nothing.
-type cache struct{ directory string }
+// again from the segments, so a failure to store or read one is no error. The zero value stores nothing.
+type cache struct {
+	directory string
+	// compatibleDirectories are only read.
+	compatibleDirectories []string
+}
 
 func newCache(ledger wire.Digest, kind string) cache {
 	userDirectory, err := os.UserCacheDir()
@@ -28,7 +37,11 @@ func newCache(ledger wire.Digest, kind string) cache {
 		return cache{}
 	}
 	version := fmt.Sprintf("audit-%d.%d", wire.Version, cacheVersion)
-	return cache{filepath.Join(userDirectory, "fedledger", version, ledger.String(), kind)}
+	var directories []string
+	for _, name := range append([]string{version}, compatibleCacheVersions[version]...) {
+		directories = append(directories, filepath.Join(userDirectory, "fedledger", name, ledger.String(), kind))
+	}
+	return cache{directories[0], directories[1:]}
 }
 
 func formatCacheName(frontier auditlog.Frontier) string {
@@ -59,10 +72,14 @@ func (cache cache) loadValue(frontier auditlog.Frontier, value any) (isFound boo
 		return false
 	}
 	name := formatCacheName(frontier)
-	content, _ := os.ReadFile(filepath.Join(cache.directory, name)) // An unreadable file fails the comparison.
-	encoded := content[min(len(wire.Digest{}), len(content)):]
-	return bytes.Equal(content, addChecksum(name, encoded)) &&
-		gob.NewDecoder(bytes.NewReader(encoded)).Decode(value) == nil
+	for _, directory := range append([]string{cache.directory}, cache.compatibleDirectories...) {
+		content, _ := os.ReadFile(filepath.Join(directory, name)) // An unreadable file fails the comparison.
+		encoded := content[min(len(wire.Digest{}), len(content)):]
+		if bytes.Equal(content, addChecksum(name, encoded)) {
+			return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value) == nil
+		}
+	}
+	return false
 }
 
 // deleteOldValues keeps the values of the keptCount longest prefixes.
