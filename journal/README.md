@@ -334,7 +334,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A restart loaded every shard of the round](bug-restart-loads-all-shards.md) | |
 | [`run_trainer`'s restart ended a trainer in a child process](bug-restart-of-a-child-process.md) | |
 | [A restored quorum released both secrets of a workstation](bug-restore-keeps-share-keys.md) | |
+| [A restored validator started only with the offline recovery key](bug-restore-needs-recovery-key.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
+| [`doctor` told a restored member to run a validator](bug-restored-member-told-to-run-validator.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [A restored workstation called credited rounds `absent`](bug-restored-workstation-reports-absent.md) | |
 | [A resumed hospital kept a quota above the limit](bug-resumed-quota-above-the-limit.md) | |
@@ -386,10 +388,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One unreadable model ended every scrub](bug-unreadable-model-ends-scrub.md) | |
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
+| [After the upgrade, audits needed the archived segments](bug-upgrade-needs-archived-segments.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
+| [`validator verify` refused several backups](bug-verify-refuses-several-backups.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`/api/receipt` answered 409 after `validator status --wait`](bug-wait-ends-before-checkpoint.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |

@@ -53,6 +53,9 @@ func newRunCommand(role string) *cobra.Command {
 			if err != nil {
 				return explainPermissionError(err, options.Directory)
 			}
+			if !options.IsLightGateway && founding.IsRoleUnknown(options.Directory) {
+				command.PrintErrln("note:", founding.FormatUnknownRoleAdvice(options.Directory))
+			}
 			err = validator.Run(command.Context(), options)
 			if errors.Is(err, store.ErrCorrupt) && command.Context().Err() == nil {
 				command.PrintErrf("restarting to refill the records from peers, after %v\n", err)

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/keyfile/encryption"
@@ -83,17 +85,25 @@ in ` + encryption.KeyFileVariable + ". Without either, it needs --plaintext.",
 
 func newValidatorVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "verify",
+		Use:   "verify [--backup FILE...]",
 		Short: "Check every file of a validator or a backup, and each log entry against the stored checkpoint",
-		Args:  cobra.NoArgs,
 	}
 	directory := addValidatorDirectoryFlag(command)
-	backupPath := command.Flags().String("backup", "", "read this backup `FILE` instead of the validator directory")
+	backupPath := command.Flags().String("backup", "",
+		"read this backup `FILE`, and each further argument, instead of the validator directory")
 	command.MarkFlagsMutuallyExclusive("directory", "backup")
-	return configureReportCommand(command, func([]string) (_ *report, err error) {
-		var contents operator.BackupContents
+	command.Args = func(command *cobra.Command, arguments []string) error {
 		if *backupPath != "" {
-			contents, err = operator.VerifyBackup(command.Context(), *backupPath)
+			return nil
+		}
+		return cobra.NoArgs(command, arguments)
+	}
+	var linePrefix string
+	verifyOne := configureReportCommand(command, func(paths []string) (_ *report, err error) {
+		var contents operator.BackupContents
+		if len(paths) > 0 {
+			contents, err = operator.VerifyBackup(command.Context(), paths[0])
+			contents.Path = paths[0]
 		} else {
 			contents, err = operator.VerifyData(command.Context(), *directory)
 		}
@@ -101,11 +111,27 @@ func newValidatorVerifyCommand() *cobra.Command {
 			return nil, err
 		}
 		if contents.Round == 0 {
-			return newReport(contents, "verified %v", contents), nil
+			return newReport(contents, "%sverified %v", linePrefix, contents), nil
 		}
 		return newReport(contents,
-			"intact, with %d log entries up to round %d", contents.EntryCount, contents.Round), nil
-	})
+			"%sintact, with %d log entries up to round %d", linePrefix, contents.EntryCount, contents.Round), nil
+	}).RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *backupPath == "" {
+			return verifyOne(command, nil)
+		}
+		var failures []error
+		for _, path := range append([]string{*backupPath}, arguments...) {
+			if len(arguments) > 0 {
+				linePrefix = path + ": "
+			}
+			if err := verifyOne(command, []string{path}); err != nil {
+				failures = append(failures, fmt.Errorf("%s%w", linePrefix, err))
+			}
+		}
+		return errors.Join(failures...)
+	}
+	return command
 }
 
 func newValidatorRestoreCommand() *cobra.Command {
@@ -119,6 +145,14 @@ func newValidatorRestoreCommand() *cobra.Command {
 		contents, err := operator.RestoreBackup(arguments[0], *directory)
 		if err != nil {
 			return nil, err
+		}
+		if keyPath := os.Getenv(encryption.KeyFileVariable); keyPath != "" {
+			command.PrintErrf("note: a restored identity key is encrypted for the first key in %s. If the service "+
+				"has another key, run 'fedledger encryption apply' with a file that has both, the service's first\n",
+				keyPath)
+		}
+		if founding.IsRoleUnknown(*directory) {
+			command.PrintErrln("note:", founding.FormatUnknownRoleAdvice(*directory))
 		}
 		return &report{contents, func(output io.Writer) {
 			fmt.Fprintf(output, "restored %v\n", contents)

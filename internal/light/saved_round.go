@@ -29,8 +29,14 @@ type savedRound struct {
 	checkpoint string
 }
 
+// saveRound syncs the first record, from which other processes read the role of a directory without a role file.
 func saveRound(records store.Store, record roundRecord) {
-	records.Write(new(store.Batch).Set(savedRoundKey, wire.Encode(record)))
+	batch := new(store.Batch).Set(savedRoundKey, wire.Encode(record))
+	if _, isFound := records.Get(savedRoundKey); isFound {
+		records.Write(batch)
+	} else {
+		records.WriteSynced(batch)
+	}
 }
 
 // ReadHospitals returns the hospitals of the round that a light gateway has stored in records, if any.

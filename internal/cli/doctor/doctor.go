@@ -5,12 +5,14 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/validator"
 )
 
@@ -36,6 +38,23 @@ func newSuccess(check, format string, arguments ...any) Finding {
 	return Finding{Check: check, Severity: SeverityOK, Detail: fmt.Sprintf(format, arguments...)}
 }
 
+// selectLoadFix returns the fix for err, a failure to load the keys, the genesis file or the first model.
+func selectLoadFix(err error) string {
+	_, keyringError := encryption.LoadKeyring()
+	switch {
+	case keyringError != nil || errors.Is(err, encryption.ErrNoKeyFile):
+		return "Run this command as the validator's user, with " + encryption.KeyFileVariable +
+			" set to the service's key file."
+	case errors.Is(err, encryption.ErrKeyMismatch):
+		return "Set " + encryption.KeyFileVariable + " to the service's key file. If the keys are encrypted for a " +
+			"recovery key or an earlier key, first run 'fedledger encryption apply' with a key file that has the " +
+			"service's key first and that key second."
+	}
+	return "Run this command as the validator's user. Move a damaged file away. The validator replaces a share " +
+		"key itself. 'fedledger genesis install' supplies the genesis file and the first model. For the " +
+		"identity key, run 'fedledger validator restore' into a new directory, and copy keys/identity.key."
+}
+
 // RunChecks examines the validator in directory. It omits the checks that a failure makes impossible.
 func RunChecks(ctx context.Context, directory string) []Finding {
 	configPath := filepath.Join(directory, config.FileName)
@@ -52,10 +71,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		err = founding.CheckFirstModel(&nodeConfig.Genesis.Charter, nodeConfig.InitialModel)
 	}
 	if err != nil {
-		return append(findings, Finding{"configuration", SeverityFailure, err.Error(),
-			"Run this command as the validator's user. Move a damaged file away. The validator replaces a share " +
-				"key itself. 'fedledger genesis install' supplies the genesis file and the first model. For the " +
-				"identity key, run 'fedledger validator restore' into a new directory, and copy keys/identity.key."})
+		return append(findings, Finding{"configuration", SeverityFailure, err.Error(), selectLoadFix(err)})
 	}
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
 		configPath, nodeConfig.Genesis.Name))
@@ -73,7 +89,11 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	case founding.IsStandbyDirectory(directory):
 		findings = append(findings, checkLocalStandby(directory, local))
 	default:
-		findings = append(findings, checkLocalValidator(directory, local))
+		finding := checkLocalValidator(directory, local)
+		if finding.Severity != SeverityOK && founding.IsRoleUnknown(directory) {
+			finding.Fix = founding.FormatUnknownRoleAdvice(directory) + " Only for a validator: " + finding.Fix
+		}
+		findings = append(findings, finding)
 	}
 	if local.status != nil {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))

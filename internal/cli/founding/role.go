@@ -22,6 +22,15 @@ const (
 
 // LoadRole returns the role of directory, or the error of a failed read.
 func LoadRole(directory string) (Role, error) {
+	role, err := loadKnownRole(directory)
+	if errors.Is(err, errUnknownRole) {
+		return RoleValidator, nil
+	}
+	return role, err
+}
+
+// loadKnownRole is LoadRole with errUnknownRole in place of the default.
+func loadKnownRole(directory string) (Role, error) {
 	_, err := os.Stat(filepath.Join(directory, StandbyFileName))
 	if !errors.Is(err, fs.ErrNotExist) {
 		return RoleStandby, err

@@ -40,7 +40,7 @@ type BackupOptions struct {
 type BackupContents struct {
 	Round      uint64 `json:"round"`
 	EntryCount int64  `json:"entries"`
-	// Path is that of a new archive.
+	// Path is that of a new or verified archive.
 	Path string `json:"path,omitempty"`
 	// LostSegmentCount counts the segments that a restore has found absent or damaged.
 	LostSegmentCount int `json:"lost_segments,omitempty"`

@@ -25,6 +25,7 @@ type backupSource struct {
 	*serviceFiles
 	storedLedger
 	options       BackupOptions
+	directory     string
 	dataDirectory string
 	role          founding.Role
 	// requiresLedger is false for a light gateway, and for a validator that has executed no block.
@@ -67,7 +68,7 @@ func loadBackupSource(directory string, options BackupOptions) (*backupSource, e
 		return nil, err
 	}
 	return &backupSource{
-		serviceFiles: files, options: options, role: role,
+		serviceFiles: files, options: options, directory: directory, role: role,
 		dataDirectory:  config.ResolvePath(directory, configuration.DataDirectory),
 		requiresLedger: role == founding.RoleValidator && !config.IsFirstStartAllowed(directory),
 	}, nil
@@ -105,7 +106,11 @@ func (source *backupSource) openDataOnce(ctx context.Context, checkReport func(*
 		}
 	}
 	if source.requiresLedger && source.contents.Round == 0 {
-		return errors.New("the data directory is absent or holds no ledger; is its disk mounted?")
+		message := "the data directory is absent or holds no ledger; is its disk mounted?"
+		if founding.IsRoleUnknown(source.directory) {
+			message += " " + founding.FormatUnknownRoleAdvice(source.directory)
+		}
+		return errors.New(message)
 	}
 	err = source.view.PinBlobs(source.blobNames)
 	if err == nil {

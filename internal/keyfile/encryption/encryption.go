@@ -21,6 +21,12 @@ const KeyFileVariable = "FEDLEDGER_ENCRYPTION_KEY_FILE"
 
 const formatPrefix = "age-encryption.org/"
 
+// ErrNoKeyFile and ErrKeyMismatch report a file that may be intact, but whose key is not in the keyring.
+var (
+	ErrNoKeyFile   = errors.New(KeyFileVariable + " is not set")
+	ErrKeyMismatch = errors.New("encrypted for another key than those in " + KeyFileVariable)
+)
+
 // Keyring holds the keys that decrypt, and the recipients of new files. The zero value writes plaintext.
 type Keyring struct {
 	identities []age.Identity
@@ -136,11 +142,12 @@ func (keyring *Keyring) Decrypt(file *os.File) (*io.SectionReader, error) {
 		return io.NewSectionReader(file, 0, info.Size()), nil
 	}
 	if len(keyring.identities) == 0 {
-		return nil, fmt.Errorf("%s is encrypted, and %s is not set", file.Name(), KeyFileVariable)
+		return nil, fmt.Errorf("%s is encrypted, and %w", file.Name(), ErrNoKeyFile)
 	}
 	plaintext, sizeBytes, err := age.DecryptReaderAt(file, info.Size(), keyring.identities...)
 	if _, isOtherKey := errors.AsType[*age.NoIdentityMatchError](err); isOtherKey {
-		return nil, fmt.Errorf("%s is encrypted for another key than those in %s", file.Name(), KeyFileVariable)
+		return nil, fmt.Errorf("%s is %w; append its key to that file, as 'Encrypt keys and backups' in "+
+			"docs/hospital.md describes", file.Name(), ErrKeyMismatch)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("encrypted file %s is corrupt: %w", file.Name(), err)
