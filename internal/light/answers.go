@@ -148,7 +148,8 @@ func (session *Session) searchEndedRound(workstation uint32) *protocol.Response 
 	case isKnown && ended.Phase == protocol.PhaseRecovery && request.Operation != protocol.GetReceipt:
 		return session.refuseEndedRound()
 	}
-	fetched := session.light.reader.readEndedReceipt(request.Round, session.key)
+	name := session.light.roles.view.Membership.Workstations[workstation].Name
+	fetched := session.light.reader.readEndedReceipt(request.Round, session.key, name)
 	if fetched == nil {
 		return nil
 	}

@@ -116,8 +116,8 @@ func (reader *reader) readHead(domain wire.Domain, digest wire.Digest) *answer {
 }
 
 // readEndedReceipt reads the receipt of workstation for an ended round, or a refusal. The workstation believes a
-// refusal only with the proof that it then asks for.
-func (reader *reader) readEndedReceipt(roundNumber uint64, workstation identity.PublicKey) *answer {
+// refusal only with the proof that it then asks for. A replaced key of its name may have signed the contribution.
+func (reader *reader) readEndedReceipt(roundNumber uint64, workstation identity.PublicKey, name string) *answer {
 	request := protocol.Request{Operation: protocol.GetReceipt, Round: roundNumber}
 	return reader.read(query{
 		Query: protocol.Query{Client: workstation, Request: request}, isSingleUse: true,
@@ -125,7 +125,16 @@ func (reader *reader) readEndedReceipt(roundNumber uint64, workstation identity.
 			if response.Refusal != nil {
 				return verifyEntry[auditlog.RoundOpen](trust, response.Proof, auditlog.TypeRoundOpen, roundNumber)
 			}
-			return trust.VerifyReceipt(response, roundNumber, workstation)
+			entry, err := trust.VerifyReceipt(response, roundNumber, workstation)
+			if errors.Is(err, submission.ErrForeignReceipt) {
+				// That error implies a certified contribution to the round.
+				line := []byte(response.Proof.Entry)
+				entry, _ = auditlog.ParseEntry[auditlog.Contribution](line, auditlog.TypeContribution)
+				if entry.Workstation == name {
+					return entry, nil
+				}
+			}
+			return entry, err
 		},
 	})
 }

@@ -1,0 +1,42 @@
+package light_test
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestGatewayRelaysTheReceiptOfAReplacedKeyButNotOfAnotherName(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.RunRound(fixture.Workstations...)
+	request := protocol.Request{Operation: protocol.GetReceipt, Round: 1}
+	expected := fixture.member.Call(fixture.own[0].Key, request).Proof
+	otherReceipt := fixture.member.Call(fixture.own[1].Key, request).Proof
+	entry, err := auditlog.ParseEntry[auditlog.Contribution]([]byte(expected.Entry), auditlog.TypeContribution)
+	fixture.RequireNoError(err)
+	key := identity.NewKeyFromSeed([32]byte{1})
+	fixture.member.BroadcastPayload(2, protocol.PayloadGovernance, governance.Submission{Action: governance.Action{
+		Enroll: []governance.Enrollment{{Name: entry.Workstation, Key: key.GetPublicKey(), MaxSampleCount: 1}},
+	}})
+	fixture.WaitUntil("round 3", func() bool { return fixture.member.Core.GetStatus().Round == 3 })
+	isFalsified := false
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		if isFalsified || envelope.Message.Kind != wire.KindQueryAnswer {
+			return
+		}
+		answer := nodetest.Decode[protocol.QueryAnswer](envelope.Message.Header)
+		if proof := answer.Response.Proof; proof != nil && proof.Entry == expected.Entry {
+			answer.Response.Proof, isFalsified = otherReceipt, true
+			envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer)
+		}
+	}
+	actual := fixture.member.Call(key, request).Proof
+	if actual == nil || actual.Entry != expected.Entry || !isFalsified {
+		t.Errorf("the proof is %v (falsified: %t), expected that of %s", actual, isFalsified, expected.Entry)
+	}
+}
