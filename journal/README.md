@@ -177,6 +177,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
+| [A damaged record after a restore turned unchecked rounds into `absent`](bug-damaged-record-drops-unchecked-rounds.md) | |
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
 | [The dashboard and the metrics hid lost credit](bug-dashboard-hid-lost-credit.md) | |
@@ -253,6 +254,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
+| [Behind a light gateway, a round that a replaced key had earned stayed `unknown`](bug-light-gateway-rejects-replaced-key.md) | |
 | [A light gateway reported 0 verdicts for its convicted hospital](bug-light-gateway-reported-no-verdict.md) | |
 | [One validator made a light gateway state a late upload deadline](bug-light-gateway-stated-a-late-deadline.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
@@ -335,6 +337,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`run_trainer`'s restart ended a trainer in a child process](bug-restart-of-a-child-process.md) | |
 | [A restored quorum released both secrets of a workstation](bug-restore-keeps-share-keys.md) | |
 | [A restored validator started only with the offline recovery key](bug-restore-needs-recovery-key.md) | |
+| [A restored agent without its gateway and trainer called a credited round `absent`](bug-restore-without-gateway-reports-absent.md) | |
 | [A restored member could not revoke a workstation](bug-restored-member-cannot-revoke.md) | |
 | [`doctor` told a restored member to run a validator](bug-restored-member-told-to-run-validator.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |

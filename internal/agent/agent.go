@@ -226,7 +226,7 @@ func (agent *agent) loadLastRecord() (*Record, error) {
 		return &Record{}, err
 	}
 	var lastRecord *Record
-	for _, round := range slices.Backward(rounds) {
+	for index, round := range slices.Backward(rounds) {
 		record, err := agent.Directory.loadRecord(round, nil)
 		if err != nil {
 			return nil, err
@@ -236,7 +236,9 @@ func (agent *agent) loadLastRecord() (*Record, error) {
 		}
 		lastRecord = cmp.Or(lastRecord, record)
 		if !record.isDamaged {
-			return lastRecord, agent.resumeFromRecord(record)
+			err = agent.resumeFromRecord(record)
+			agent.missed.addGaps(rounds[index:])
+			return lastRecord, err
 		}
 		agent.logger.Warn("the record is damaged; fetching it from the ledger", "round", round)
 		err = agent.Directory.copyDamagedRecord(round)
@@ -245,6 +247,7 @@ func (agent *agent) loadLastRecord() (*Record, error) {
 		}
 		agent.backlog.addRounds(round)
 	}
+	agent.missed.addGaps(rounds)
 	return lastRecord, nil
 }
 

@@ -123,6 +123,10 @@ func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err erro
 	if record.isDamaged {
 		record.LedgerID = agent.ledgerID
 		record.Reason = "the record was damaged, and has been fetched from the ledger"
+		// The next start may resume from this record.
+		record.UncheckedRounds = agent.missed.listIntervals()
+		record.PendingRounds = slices.DeleteFunc(agent.backlog.listRounds(),
+			func(round uint64) bool { return round >= record.Round })
 	}
 	if record.Result == nil {
 		record.Result, err = agent.client.WaitForResult(ctx, record.Round)

@@ -53,6 +53,14 @@ func (missed *missedRounds) addIntervals(intervals []RoundInterval) {
 	missed.intervals = append(missed.intervals, intervals...)
 }
 
+// addGaps adds the intervals between recordRounds, whose damaged records have lost their UncheckedRounds. It omits
+// those that may be in the archive.
+func (missed *missedRounds) addGaps(recordRounds []uint64) {
+	for index := max(len(recordRounds)-keptRecordCount, 0) + 1; index < len(recordRounds); index++ {
+		missed.addIntervals(findGap(recordRounds[index-1], recordRounds[index]))
+	}
+}
+
 func (missed *missedRounds) listIntervals() []RoundInterval {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()

@@ -121,3 +121,58 @@ func TestCheckDelaysOfAWeekFitInWorkingHours(t *testing.T) {
 		t.Errorf("the delays between checks total %s a week, expected at most %s", totalDelay, maxDelay)
 	}
 }
+
+func TestDamagedRecordAfterAGapKeepsItsRoundsUnchecked(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const lastRound = 5
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout)
+		directory := cluster.getDirectory(0)
+		client, stopAgent := startSocketTest(cluster)
+		expected := map[uint64]workstation.Outcome{}
+		var restoreRecords func()
+		for round := uint64(1); round <= lastRound; round++ {
+			client.requireTask(t, round)
+			if round == 2 {
+				restoreRecords = backUpRecords(t, directory)
+			}
+			client.requireOutcome(t, round, encodeModel("", float64(round), 2), workstation.OutcomeFinalized)
+			expected[round] = workstation.OutcomeFinalized
+		}
+		stopAgent()
+		restoreRecords()
+		requireNoError(t, os.WriteFile(directory.getRecordPath(lastRound), nil, 0o600))
+		stopAgent = cluster.startAgent(0)
+		cluster.waitForRecord(0, lastRound, workstation.OutcomeFinalized, "")
+		stopAgent()
+		cluster.startAgent(0)
+		waitForOutcomes(t, directory, expected)
+	})
+}
+
+func TestRestoredAgentWithoutGatewayOrTrainerFindsTheCurrentCredit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		cluster.firewalls[0].AllowedAddresses = cluster.addresses
+		directory := cluster.getDirectory(0)
+		stopAgent := cluster.startAgent(0)
+		cluster.startAgent(1)
+		cluster.startTrainingAgent(2)
+		cluster.startTrainingAgent(3)
+		earnCredit := func(index int) {
+			client := cluster.newSocketClient(index)
+			client.requireTask(t, 1)
+			client.requireOutcome(t, 1, encodeModel("", 1, 2), workstation.OutcomeFinalized)
+		}
+		// The round stays open until workstation 1 sends its update.
+		cluster.newSocketClient(1).requireTask(t, 1)
+		earnCredit(0)
+		stopAgent()
+		requireNoError(t, os.RemoveAll(directory.getRoundsPath()))
+		requireNoError(t, os.Remove(directory.getTrustPath()))
+		cluster.stopValidators[0]()
+		cluster.startAgent(0)
+		time.Sleep(longTimeout / 2)
+		earnCredit(1)
+		waitForOutcomes(t, directory, map[uint64]workstation.Outcome{1: workstation.OutcomeFinalized})
+	})
+}

@@ -69,7 +69,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	gap := findGap(agent.lastRecordedRound, round.GetNumber())
 	uncheckedRounds := append(agent.missed.listIntervals(), gap...)
 	// After a start or a gap, a process whose records are lost may have taken part in this round.
-	mayBeCredited := !round.WasCheckInOpen() && (!agent.hasRunRound || gap != nil)
+	mayBeCredited := !round.IsPaused() && (!agent.hasRunRound || gap != nil)
 	agent.hasRunRound = true
 	record := &Record{
 		Version: recordVersion, LedgerID: agent.ledgerID, Round: round.GetNumber(),
@@ -99,6 +99,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		*record = *earlierRecord
 		record.LedgerID = agent.ledgerID
 		record.ReportedSampleCount = agent.reportedSampleCount
+		record.UncheckedRounds = uncheckedRounds
 		record.PendingRounds = agent.backlog.listRounds()
 		err = nil
 	case isFinal:
