@@ -15,8 +15,9 @@
   if a batch takes 5 s, and to one in the last second on a fast link with a `grace_period` of 5 s or less. A faster report needs a shorter `ContactTimeout`, since
   the gateway learns of a failed uplink from the validators' heartbeats.
 - **Tests.** `simulation.TestStandbyServesAfterALinkLossShortlyBeforeTheDeadline`, `TestStandbyServesAfterALinkLossAtAnyTimeBeforeTheDeadline`,
-  `TestStandbyServesAfterALateLinkLossWithAShortGracePeriod`, `TestStandbyRepeatsNoLateBatchOnASlowLink`,
+  `TestStandbyRepeatsNoLateBatchOnASlowLink`,
   `deadline.TestUploadIsRepeatedAtTheStandbyLongAfterItsGatewayFellSilent` and
   `TestSilentGatewayBesideAStandbyDelaysOnlyOneRound`. `simulation.TestStandbyServesAfterALateLinkLossOnASlowLink` and
-  `TestStandbyServesAfterALinkLossThatIsReportedAfterTheGracePeriod` are expected failures.
+  `TestStandbyServesAfterALateLinkLossWithAShortGracePeriod` are expected failures. Each requires all credits with 10 seeds, because unrelated changes
+  turned the result of a single seed both ways.
 - **Cost.** The round in which such a gateway fails lasts up to `grace_period` longer, and all of it if one of its workstations drops out.

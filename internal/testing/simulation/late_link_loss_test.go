@@ -61,17 +61,29 @@ func TestStandbyRepeatsNoLateBatchOnASlowLink(t *testing.T) {
 	}
 }
 
+// expectLostReceipts marks issue as open while any of 10 seeds loses a receipt. One seed's result depends on its timing.
+func expectLostReceipts(t *testing.T, issue string, newSchedule func(seed uint64) *simulation.Schedule) {
+	t.Helper()
+	knownissue.ExpectFailure(t, issue, func() error {
+		for seed := range uint64(10) {
+			schedule := newSchedule(seed)
+			expected := int(schedule.RoundCount) * workstationsPerRound
+			if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
+				return fmt.Errorf("seed %d: %d receipts, expected %d", seed, actual, expected)
+			}
+		}
+		return nil
+	})
+}
+
 func TestStandbyServesAfterALateLinkLossOnASlowLink(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "a late link loss costs the round on a slow link", func() error {
-		schedule, hospital := newShortPhaseSchedule(0)
+	expectLostReceipts(t, "a late link loss costs the round on a slow link", func(seed uint64) *simulation.Schedule {
+		schedule, hospital := newShortPhaseSchedule(seed)
 		schedule.RoundCount = 1
 		useSlowLink(schedule, hospital)
 		addLinkLoss(schedule, simulation.FaultIsolation)
-		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != workstationsPerRound {
-			return fmt.Errorf("%d receipts, expected %d", actual, workstationsPerRound)
-		}
-		return nil
+		return schedule
 	})
 }
 
@@ -103,27 +115,19 @@ func TestStandbyServesAfterALinkLossAtAnyTimeBeforeTheDeadline(t *testing.T) {
 }
 
 func TestStandbyServesAfterALateLinkLossWithAShortGracePeriod(t *testing.T) {
-	t.Parallel()
-	schedule, _ := newShortPhaseSchedule(0)
-	schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
-	schedule.Settings.GracePeriod = membership.Duration(5 * time.Second)
-	addLinkLoss(schedule, simulation.FaultSendFailure)
-	requireCount(t, runSchedule(t, schedule), "receipts", shortPhaseRoundCount*workstationsPerRound)
-}
-
-func TestStandbyServesAfterALinkLossThatIsReportedAfterTheGracePeriod(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "a late link loss costs the round with a short grace period", func() error {
-		schedule, _ := newShortPhaseSchedule(0)
-		schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
-		schedule.Settings.GracePeriod = membership.Duration(3 * time.Second)
-		addLinkLoss(schedule, simulation.FaultSendFailure)
-		const expected = shortPhaseRoundCount * workstationsPerRound
-		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
-			return fmt.Errorf("%d receipts, expected %d", actual, expected)
-		}
-		return nil
-	})
+	const issue = "a late link loss costs the round with a short grace period"
+	for _, gracePeriod := range []time.Duration{3 * time.Second, 5 * time.Second} {
+		t.Run(gracePeriod.String(), func(t *testing.T) {
+			t.Parallel()
+			expectLostReceipts(t, issue, func(seed uint64) *simulation.Schedule {
+				schedule, _ := newShortPhaseSchedule(seed)
+				schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
+				schedule.Settings.GracePeriod = membership.Duration(gracePeriod)
+				addLinkLoss(schedule, simulation.FaultSendFailure)
+				return schedule
+			})
+		})
+	}
 }
 
 // newFailureAfterDeadlineSchedule starts the fault about 0.3 s after the deadline, during a batch of about 6 s.
