@@ -364,6 +364,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | |
 | [A gateway's silent failure after the deadline costs the round on a slow link](bug-silent-failure-after-the-deadline.md) | |
 | [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
+| [The simulator waited for the ordering of a check-in reference](bug-simulator-awaits-references.md) | |
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
 | [The Python package lost small BF16 and F16 steps](bug-small-16-bit-steps.md) | |
 | [A small `max_batch_size` lost punctual updates on a slow link or in a failover](bug-small-batches-outlasted-the-grace-period.md) | |

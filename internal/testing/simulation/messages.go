@@ -208,6 +208,8 @@ func (process *process) checkPayload(payload *protocol.Payload) {
 	switch payload.Kind {
 	case protocol.PayloadCheckIns, protocol.PayloadBatch:
 		world.lastCertificate = *payload
+	case protocol.PayloadCheckInReference:
+		world.count("check-in references")
 	case protocol.PayloadRecovery:
 		process.checkRecovery(key, decode[protocol.Recovery](payload.Body).Shares)
 	case protocol.PayloadLayerShares:

@@ -24,7 +24,8 @@ type roundTimes struct {
 	// admittedAt is when a workstation learned that its check-in is finalized.
 	admittedAt, sealedAt, closedAt time.Duration
 	sentPayloads                   []sentPayload
-	// isOrdered holds the digest of each payload for whose block an honest validator has voted.
+	// isOrdered holds the digest of each payload for whose block an honest validator has voted. For a check-in
+	// certificate it also holds that of the signature, which identifies its reference.
 	isOrdered map[wire.Digest]bool
 	// investigatedAt is the end of the investigation of the previous round.
 	investigatedAt time.Duration
@@ -150,6 +151,9 @@ func (process *process) recordSubmission(payload *protocol.Payload) {
 	history := &process.world.history
 	round := history.rounds[payload.Round-1]
 	digest := payload.ComputeDigest(history.committees[0].Ledger)
+	if payload.Kind == protocol.PayloadCheckInReference {
+		digest = wire.HashBytes(payload.Signature[:])
+	}
 	isSame := func(sent sentPayload) bool { return sent.digest == digest && sent.author == process }
 	if !slices.ContainsFunc(round.sentPayloads, isSame) {
 		sent := sentPayload{process, payload.Kind, digest, process.world.Elapsed}
@@ -171,6 +175,9 @@ func (validator *validator) recordOrderedPayloads(batch *store.Batch) {
 	for _, operation := range batch.ListOperations() {
 		if key := operation.Key; operation.End == nil && bytes.HasPrefix(key, prefix) {
 			round.isOrdered[wire.Digest(key[len(key)-len(wire.Digest{}):])] = true
+			if payload := decode[protocol.Payload](operation.Value); payload.Kind == protocol.PayloadCheckIns {
+				round.isOrdered[wire.HashBytes(payload.Signature[:])] = true
+			}
 		}
 	}
 }
