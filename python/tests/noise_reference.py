@@ -245,6 +245,14 @@ def compute_normal_scores(errors: Any, noises: list[Noise], rounding_variances: 
     return scores
 
 
+def check_decoy_scores(scores: Any, noises: list[Noise]) -> None:
+    """Bound the mean square of all decoy scores of a tensor that subsample_decoy_scores would shorten."""
+    indexes = np.flatnonzero(sum(noise.decoy_variances for noise in noises))
+    if indexes.size > MAX_DECOY_SCORE_COUNT:
+        mean_square = np.mean(scores[indexes] ** 2)
+        assert abs(mean_square - 1) < 0.2, f"mean_square={mean_square} for {indexes.size} decoy scores, expected 1"
+
+
 def subsample_decoy_scores(scores: Any, noises: list[Noise]) -> Any:
     """Return all scores without a decoy variance, and at most MAX_DECOY_SCORE_COUNT others.
 

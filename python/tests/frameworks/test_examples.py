@@ -15,7 +15,7 @@ import pytest
 import safetensors.numpy
 
 from local_consortium import WORKSTATION_COUNT
-from noise_reference import Noise, compute_noise, compute_normal_scores, subsample_decoy_scores
+from noise_reference import Noise, check_decoy_scores, compute_noise, compute_normal_scores, subsample_decoy_scores
 
 REPOSITORY = Path(__file__).parents[3]
 # Runs the trainer and keeps its files, so that the test can average the same updates in the clear.
@@ -142,6 +142,8 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
     # The floor on variances cuts off one side of their noise.
     names = [name for name in names if not name.endswith("running_var")]
     noise, step = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps))
+    for name in names:
+        check_decoy_scores(errors[name], noises[name])
     scores = np.concatenate([subsample_decoy_scores(errors[name], noises[name]) for name in names])
     assert abs(np.linalg.norm(scores) - np.sqrt(scores.size)) < 4 + 0.001 * np.sqrt(scores.size)
     assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
