@@ -9,9 +9,10 @@
   Each validator also records a certified roster in `last-release.json`, before its dropout notice, and deletes its secrets if the ledger resumes before that roster.
 - **Argument:** If the ledger has the roster, q dropout notices include f+1 from validators of the quorum that lost its data, each after a failure notice.
   Otherwise the q authors of the first close's dropout notices delete their keys, and too few remain to certify a lost check-in. If it resumes in that round's check-in, they also abort it.
-- **Test:** `node.TestPartiallyReleasedRoundIsNotClosedAgain`, `TestCheckInOfAPartiallyReleasedRoundIsRefused`, `TestRestartsAndOneWipeDuringTheUploadsAbortNothing`.
+- **Test:** `node.TestPartiallyReleasedRoundIsNotClosedAgain`, `TestCheckInOfAPartiallyReleasedRoundIsRefused`, `TestRestartsAndOneWipeDuringTheUploadsAbortNothing`,
+  `TestDropoutNoticeWaitsForTheRosterRecord`.
 - **Cost:** A second synced replacement of the file in each round, at the start of the uploads. A round aborts, keeping its credits, if more than f validators
-  rejoin after a loss of data during its uploads, even if it had never closed. No message or execution rule changes.
+  rejoin after a loss of data during its uploads, even if it had never closed. Workstations that have yet to upload then earn nothing. No message or execution rule changes.
 - **Open:** A validator cannot tell an unmarked copy of its data from that round's uploads from a plain restart, so only its release shows the loss
   (`node.TestPartiallyReleasedRoundIsNotClosedAgainFromCopies`, expected to fail).
 - **Rejected:** A record at the dropout notice alone misses a validator that voted for the close without sending one.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -154,4 +155,31 @@ func TestRestartsAndOneWipeDuringTheUploadsAbortNothing(t *testing.T) {
 			t.Errorf("validator %d has created %d share keys, expected 0", index, directory.createdCount)
 		}
 	}
+}
+
+func TestDropoutNoticeWaitsForTheRosterRecord(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 2)
+	directory := attachDirectories(cluster)[3]
+	// Validator 3 has slow jobs, and no workstation that they could delay.
+	cluster.Validators[3].ExtraTimerWorkTime = 3 * time.Second
+	workstations := cluster.Workstations[:6]
+	noticeCount := 0
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		for _, notice := range envelope.ListPayloads(protocol.PayloadDropoutNotice) {
+			if notice.Author != 3 {
+				continue
+			}
+			noticeCount++
+			if recordedRound, _, err := directory.LoadRelease(); recordedRound != 1 {
+				t.Errorf("recordedRound is %d at the dropout notice, expected 1: %v", recordedRound, err)
+			}
+		}
+	}
+	cluster.CheckIn(workstations...)
+	cluster.Mask(workstations...)
+	cluster.Upload(workstations[:2]...)
+	cluster.Validators[0].Stop()
+	cluster.Upload(workstations[2:]...)
+	cluster.WaitUntil("the dropout notice of validator 3", func() bool { return noticeCount > 0 })
 }
