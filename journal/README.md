@@ -362,6 +362,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
 | [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | |
+| [A silent colleague costs the round in a failover on a slow link](bug-silent-colleague-in-a-failover.md) | |
 | [A gateway's silent failure after the deadline costs the round on a slow link](bug-silent-failure-after-the-deadline.md) | |
 | [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
 | [The simulator waited for the ordering of a check-in reference](bug-simulator-awaits-references.md) | |

@@ -61,7 +61,7 @@ func TestStandbyRepeatsNoLateBatchOnASlowLink(t *testing.T) {
 	}
 }
 
-// expectLostReceipts marks issue as open while any of 10 seeds loses a receipt. One seed's result depends on its timing.
+// expectLostReceipts marks issue as open while any of 10 seeds loses a receipt, because one seed can pass by chance.
 func expectLostReceipts(t *testing.T, issue string, newSchedule func(seed uint64) *simulation.Schedule) {
 	t.Helper()
 	knownissue.ExpectFailure(t, issue, func() error {
@@ -157,4 +157,29 @@ func TestStandbyServesAfterALinkLossInTheGracePeriod(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// checkCreditBesideSilentColleagues lets only the first of the hospital's three workstations countersign.
+func checkCreditBesideSilentColleagues(t *testing.T, linkBitsPerSecond int) error {
+	t.Helper()
+	const expected = workstationsPerRound - 2
+	for seed := range uint64(5) {
+		schedule := newFailureAfterDeadlineSchedule(simulation.FaultCrash)
+		schedule.Seed = seed
+		hospital := &schedule.Hospitals[standbyHospital]
+		hospital.LinkBytesPerSecond, hospital.CountersignInterval = linkBitsPerSecond/8, time.Minute
+		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
+			return fmt.Errorf("seed %d: %d receipts, expected %d", seed, actual, expected)
+		}
+	}
+	return nil
+}
+
+func TestSilentColleaguesCostNoCreditInAFailover(t *testing.T) {
+	t.Parallel()
+	if err := checkCreditBesideSilentColleagues(t, 100_000_000); err != nil {
+		t.Error(err)
+	}
+	knownissue.ExpectFailure(t, "silent colleagues cost the round in a failover on a slow link",
+		func() error { return checkCreditBesideSilentColleagues(t, 16_000_000) })
 }
