@@ -56,7 +56,7 @@ Parentheses hold the errors in finding 8 rare codes among 120, where 0 is a full
 PyTorch's SGD, momentum and Adam with 12 steps, and its L-BFGS with up to 150, did not show the bug in linear models, nor the first three in an MLP. They lose at most 5 points, and hide the codes as before.
 The loss with 8 classes remains on standardized features, because the noise follows the differences between sites.
 
-**Decision on each rule.** All four stay. Each was turned off alone:
+**Decision on each rule.** All four stay, but [small tensors are exempt](bug-noise-ruins-continued-training.md) from the first two. The measurements in this file precede that exemption. Each was turned off alone:
 
 | Rule | Accuracy without it | Errors without it |
 |---|---|---|

@@ -42,8 +42,12 @@ type codeLayerTraining struct {
 
 // countRareCodeErrors returns the mean errors of the best threshold on the norms of the columns' changes in one round.
 func (training codeLayerTraining) countRareCodeErrors(rowCount, absentCount int) float64 {
-	const commonCount, rareCount, stepCount, warmUpRoundCount, roundCount = 200, 8, 15, 6, 4
-	codeCount := commonCount + rareCount + absentCount
+	const commonCount, rareCount = 200, 8
+	return training.countRareCodeErrorsInShape(rowCount, commonCount+rareCount+absentCount, commonCount)
+}
+
+func (training codeLayerTraining) countRareCodeErrorsInShape(rowCount, codeCount, commonCount int) float64 {
+	const rareCount, stepCount, warmUpRoundCount, roundCount = 8, 15, 6, 4
 	random := rand.New(rand.NewPCG(1, 1))
 	targets := drawNormalValues(random, rowCount*codeCount)
 	initial := make([]float64, len(targets))
@@ -101,6 +105,25 @@ func TestAdaptiveOptimizersWithPenaltiesDoNotShowRareCodes(t *testing.T) {
 	}
 }
 
+func TestSmallTensorDoesNotShowRareCodesUnderAdam(t *testing.T) {
+	training := codeLayerTraining{computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4}
+	checkErrorCount := func(shape [2]int) error {
+		if errorCount := training.countRareCodeErrorsInShape(shape[0], shape[1], 30); errorCount < 4 {
+			return fmt.Errorf("shape=%v: errorCount=%g, expected at least 4", shape, errorCount)
+		}
+		return nil
+	}
+	for _, shape := range [][2]int{{1, 257}, {4, 129}, {9, 128}} {
+		if err := checkErrorCount(shape); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, shape := range [][2]int{{1, 256}, {8, 128}} {
+		knownissue.ExpectFailure(t, "a small tensor is exempt from the rule for adaptive decay",
+			func() error { return checkErrorCount(shape) })
+	}
+}
+
 func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderAdam(t *testing.T) {
 	knownissue.ExpectFailure(t, "a few decayed coefficients pass for those of raw features", func() error {
 		training := codeLayerTraining{computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4}
@@ -127,14 +150,20 @@ func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderRMSpropOrAdagrad(t
 
 // No active element would remain if all falling weights were inactive.
 func TestUnchangedWeightsGetNoiseIfAllOthersFall(t *testing.T) {
-	const length = 200
+	for _, length := range []int{200, 400} {
+		checkNoiseOfUnchangedWeights(t, length)
+	}
+}
+
+func checkNoiseOfUnchangedWeights(t *testing.T, length int) {
+	t.Helper()
 	global := drawNormalValues(rand.New(rand.NewPCG(1, 1)), length)
 	trained := make([]float64, length)
 	for index, value := range global {
 		global[index] = float64(float32(value))
 		trained[index] = global[index]
 		if index >= length/2 {
-			trained[index] *= float64(index) / (4 * length)
+			trained[index] *= float64(index) / float64(4*length)
 		}
 	}
 	draws, _ := drawNoise(global, trained, 100)

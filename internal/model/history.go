@@ -64,11 +64,11 @@ func (history *History) storeTrainedValues(tensors []tensorUpdate) {
 		if !hasShownDecay || tensor.CountElements() > remainingCount {
 			continue
 		}
-		differences, trained := tensor.loadAllDifferences()
 		// The second moments of absent centered codes repeat too, and need the floor.
-		if startsWithSymmetricMatrix(tensor.Shape, trained) {
+		if tensor.startsWithSymmetricMatrix() {
 			continue
 		}
+		differences, trained := tensor.loadAllDifferences()
 		values := make([]storedWeight, len(trained))
 		for position, value := range trained {
 			sample := weightSample{global: value - differences[position], trained: value}
@@ -83,17 +83,20 @@ func (history *History) storeTrainedValues(tensors []tensorUpdate) {
 	history.valuesByName.Store(&valuesByName)
 }
 
-// startsWithSymmetricMatrix reports whether the first row of values equals its first column, in the largest square of
+// startsWithSymmetricMatrix reports whether the first trained row equals the first column, in the largest square of
 // the last two dimensions. A vector is taken for a flattened matrix.
-func startsWithSymmetricMatrix(shape []int, values []float64) bool {
-	rowLength := int(math.Sqrt(float64(len(values))))
+func (tensor *tensorUpdate) startsWithSymmetricMatrix() bool {
+	rowLength := int(math.Sqrt(float64(tensor.CountElements())))
 	order := rowLength
-	if rank := len(shape); rank >= 2 {
-		rowLength = shape[rank-1]
-		order = min(rowLength, shape[rank-2])
+	if rank := len(tensor.Shape); rank >= 2 {
+		rowLength = tensor.Shape[rank-1]
+		order = min(rowLength, tensor.Shape[rank-2])
 	}
+	var difference, rowValue, columnValue [1]float64
 	for index := 1; index < order; index++ {
-		if math.Abs(values[index]-values[index*rowLength]) > repetitionTolerance*math.Abs(values[index]) {
+		tensor.loadDifferences(difference[:], rowValue[:], index)
+		tensor.loadDifferences(difference[:], columnValue[:], index*rowLength)
+		if math.Abs(rowValue[0]-columnValue[0]) > repetitionTolerance*math.Abs(rowValue[0]) {
 			return false
 		}
 	}

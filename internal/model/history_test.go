@@ -10,17 +10,18 @@ import (
 	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
-// unscaledClassifier has 10 classes, 60 features of which every second is 300 times larger, and absentCount codes whose
-// coefficients the solver takes almost to zero. It starts from random values.
+// unscaledClassifier has 10 classes, 60+extraFeatureCount features of which every second is 300 times larger, and
+// absentCount codes whose coefficients the solver takes almost to zero. It starts from random values.
 type unscaledClassifier struct {
-	absentCount int
+	extraFeatureCount, absentCount int
 	// The errors of a site's coefficients are relative to their deviation. roundError is drawn anew in each round.
 	siteError, roundError float64
 }
 
 // checkAccuracy calls afterRound after each round, if that is not nil.
 func (classifier unscaledClassifier) checkAccuracy(afterRound func(round int, consortium *testConsortium)) error {
-	const classCount, featureCount, deviation, warmUpRoundCount, roundCount = 10, 60, 0.3, 10, 10
+	const classCount, deviation, warmUpRoundCount, roundCount = 10, 0.3, 10, 10
+	featureCount := 60 + classifier.extraFeatureCount
 	rowLength := featureCount + classifier.absentCount
 	getUnit := func(index int) float64 { return []float64{1, 1.0 / 300}[index%2] }
 	random := rand.New(rand.NewPCG(1, 1))
@@ -73,6 +74,7 @@ func (classifier unscaledClassifier) checkAccuracy(afterRound func(round int, co
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyFromARandomStart(t *testing.T) {
 	for _, classifier := range []unscaledClassifier{
 		{siteError: 0.1}, {siteError: 0.1, roundError: 0.1}, {siteError: 0.1, absentCount: 120},
+		{siteError: 0.1, roundError: 0.1, extraFeatureCount: 60},
 	} {
 		var previousGlobal []byte
 		err := classifier.checkAccuracy(func(round int, consortium *testConsortium) {
@@ -100,10 +102,12 @@ func TestConvergedClassifierOnUnscaledFeaturesNeedsNoHistory(t *testing.T) {
 }
 
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyWithoutHistory(t *testing.T) {
+	clearHistories := func(_ int, consortium *testConsortium) { consortium.histories = nil }
+	if err := (unscaledClassifier{siteError: 0.1}).checkAccuracy(clearHistories); err != nil {
+		t.Error(err)
+	}
 	knownissue.ExpectFailure(t, "in one update, small coefficients pass for decayed weights", func() error {
-		return unscaledClassifier{siteError: 0.1}.checkAccuracy(func(_ int, consortium *testConsortium) {
-			consortium.histories = nil
-		})
+		return unscaledClassifier{siteError: 0.1, extraFeatureCount: 60}.checkAccuracy(clearHistories)
 	})
 }
 
@@ -134,7 +138,7 @@ func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyWithServerMomentum(t *testi
 }
 
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyIfFitsVaryWidely(t *testing.T) {
-	knownissue.ExpectFailure(t, "small coefficients that often change sign pass for decayed weights",
+	knownissue.ExpectFailure(t, "the noise follows the variation of a site's fits",
 		func() error { return unscaledClassifier{siteError: 0.7, roundError: 0.4}.checkAccuracy(nil) })
 }
 

@@ -30,6 +30,10 @@ const (
 	minDecayCount         = 3
 	minShrinkageCount     = 6
 	samplesPerChanceMatch = 128
+	// Classical dense models rarely exceed these sizes, whereas layers and regressions on codes mostly do.
+	maxDenseVectorLength = 256
+	maxDenseElementCount = 1024
+	maxDenseDimension    = 128
 )
 
 // inactivityRule recognizes the inactive elements of one tensor.
@@ -44,6 +48,8 @@ type inactivityRule struct {
 	// oscillationLimit is the result of findOscillationLimit. If it is positive, only a weight that grows by more is
 	// active, because any other may have followed the penalty alone.
 	oscillationLimit float64
+	// mayHaveStaticLines enables markStaticLines.
+	mayHaveStaticLines bool
 	// mayHaveBackground enables markBackgrounds, and slope is then the result of fitSlope.
 	mayHaveBackground bool
 	slope             float64
@@ -57,7 +63,7 @@ type inactivityRule struct {
 	nonzeroShare float64
 	// weightScale is the result of findWeightScale. If it is positive, squaredWeightNorm is the global one.
 	weightScale, squaredWeightNorm float64
-	// A positive weightScale also enables markStaticLines, which needs these means over the tensor.
+	// markStaticLines needs these means over the tensor.
 	meanSquaredWeight, meanSquaredDifference float64
 }
 
@@ -86,7 +92,7 @@ func (buffer *blockBuffer) markInactiveElements(rule *inactivityRule) {
 	if rule.mayHaveLineBaselines {
 		buffer.markLineBaselines()
 	}
-	if rule.weightScale > 0 {
+	if rule.mayHaveStaticLines {
 		buffer.markStaticLines(rule)
 	}
 	if rule.mayHavePriors {
@@ -126,6 +132,14 @@ func (rule *inactivityRule) isRegularized(global, trained float64) bool {
 
 func (tensor *tensorUpdate) getSampledIndex(sampleIndex int) int {
 	return int(uint64(sampleIndex) * decaySampleStride % uint64(tensor.CountElements()))
+}
+
+// hasDenseModelShape reports whether the tensor is exempt from the rules for adaptive decay and static lines, which
+// also match dense parameters in raw units (journal/bug-noise-ruins-continued-training.md).
+func (tensor *tensorUpdate) hasDenseModelShape() bool {
+	count := tensor.CountElements()
+	return count <= maxDenseVectorLength ||
+		count <= maxDenseElementCount && slices.Max(tensor.Shape) <= maxDenseDimension
 }
 
 // inferInactivityRule requires the tensor's summary.
@@ -175,6 +189,10 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		rule.meanSquaredDifference = tensor.squaredNorm / float64(count)
 	}
 	rule.fitShrinkage(magnitudes, falls)
+	if tensor.hasDenseModelShape() {
+		return rule
+	}
+	rule.mayHaveStaticLines = rule.weightScale > 0 && !tensor.startsWithSymmetricMatrix()
 	if rule.mayHaveBackground && !tensor.hasFittedFalls(trainedValues, differences) {
 		rule.oscillationLimit = rule.findOscillationLimit(trainedValues, differences)
 	}

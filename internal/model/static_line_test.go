@@ -1,16 +1,19 @@
 package model
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
-// countLayerErrors trains a layer of 32 neurons with unequal activity for one round. All workstations have 200 common
+// countLayerErrors trains a layer of neurons with unequal activity for one round. All workstations have the common
 // codes, and the first one 16 rare ones. Every other weight changes by a normal value with absentDeviation. It returns
 // the errors of the best threshold on the norms of the columns' changes.
-func countLayerErrors(absentCount int, absentDeviation float64) int {
-	const rowCount, commonCount, rareCount = 32, 200, 16
+func countLayerErrors(rowCount, commonCount, absentCount int, absentDeviation float64) int {
+	const rareCount = 16
 	codeCount := commonCount + rareCount + absentCount
 	random := rand.New(rand.NewPCG(1, 1))
 	consortium := newTestConsortium(buildTable(rowCount, drawNormalValues(random, rowCount*codeCount)))
@@ -28,20 +31,36 @@ func countLayerErrors(absentCount int, absentDeviation float64) int {
 }
 
 func TestLayerAfterANormalizationDoesNotShowRareCodes(t *testing.T) {
-	if errorCount := countLayerErrors(200, 0.005); errorCount < 12 {
+	if errorCount := countLayerErrors(32, 200, 200, 0.005); errorCount < 12 {
 		t.Errorf("errorCount=%d, expected at least 12", errorCount)
 	}
 }
 
+func TestSmallLayerAfterANormalizationDoesNotShowRareCodes(t *testing.T) {
+	knownissue.ExpectFailure(t, "a tensor with the shape of a dense model has no static lines", func() error {
+		if errorCount := countLayerErrors(8, 32, 80, 0.005); errorCount < 6 {
+			return fmt.Errorf("errorCount=%d, expected at least 6", errorCount)
+		}
+		return nil
+	})
+}
+
 func TestLayerWithFewAbsentCodesDoesNotShowRareCodes(t *testing.T) {
-	if errorCount := countLayerErrors(24, 0); errorCount < 6 {
+	if errorCount := countLayerErrors(32, 200, 24, 0); errorCount < 6 {
 		t.Errorf("errorCount=%d, expected at least 6", errorCount)
 	}
 }
 
 // Every second column has a unit of 1/1000, in its weights and their differences.
 func TestColumnsInASmallUnitAreNotStatic(t *testing.T) {
-	const rowCount, columnCount = 16, 64
+	for _, rowCount := range []int{16, 32} {
+		checkColumnsInASmallUnit(t, rowCount)
+	}
+}
+
+func checkColumnsInASmallUnit(t *testing.T, rowCount int) {
+	t.Helper()
+	const columnCount = 64
 	getUnit := func(index int) float64 { return math.Pow(1e-3, float64(index%2)) }
 	random := rand.New(rand.NewPCG(1, 1))
 	global := drawNormalValues(random, rowCount*columnCount)
@@ -60,7 +79,14 @@ func TestColumnsInASmallUnitAreNotStatic(t *testing.T) {
 
 // The first round from zeros is clipped, so all columns grow by one large factor in the second.
 func TestColumnsInASmallUnitAreNotStaticAfterAClippedRound(t *testing.T) {
-	const rowCount, columnCount, roundCount = 10, 64, 12
+	for _, rowCount := range []int{10, 20} {
+		checkColumnsAfterAClippedRound(t, rowCount)
+	}
+}
+
+func checkColumnsAfterAClippedRound(t *testing.T, rowCount int) {
+	t.Helper()
+	const columnCount, roundCount = 64, 12
 	getUnit := func(index int) float64 { return 100 * math.Pow(1e-3, float64(index%2)) }
 	random := rand.New(rand.NewPCG(1, 1))
 	expected := drawNormalValues(random, rowCount*columnCount)

@@ -158,12 +158,13 @@ def bound_variances(variances: Any, trained: Any) -> Any:
 @np.errstate(all="ignore")
 def compute_noise(previous: Any, trained: Any, *, is_statistic: bool, factor: float) -> Noise:
     """Return the noise on the differences from previous to trained, after its multiplication by factor."""
+    has_dense_model_shape = trained.size <= 256 or (trained.size <= 1024 and max(trained.shape) <= 128)
     row_count = next((length for length in trained.shape if 1 < length < trained.size), 1)
     previous, trained = (values.astype(np.float64).reshape(row_count, -1) for values in (previous, trained))
     squares = np.square(trained - previous)
     is_active = ~find_inactive_elements(previous.ravel(), trained.ravel()).reshape(trained.shape)
     squared_weight_scale = find_squared_weight_scale(previous, trained - previous)
-    if squared_weight_scale:
+    if squared_weight_scale and not has_dense_model_shape:
         is_active &= ~find_static_lines(previous, trained)
     if trained.min() < 0 and not is_statistic:
         differences = trained - previous
