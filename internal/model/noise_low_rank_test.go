@@ -39,3 +39,18 @@ func TestSecondMomentsOfALonePatientStayPositiveDefinite(t *testing.T) {
 	knownissue.ExpectFailure(t, "a matrix of rank one gets independent noise",
 		func() error { return checkMomentsStayPositiveDefinite(1) })
 }
+
+// The features are an intercept and independent vital signs, whose means far exceed their deviations.
+func TestSecondMomentsOfUncenteredVitalSignsAreNotTakenForALonePatient(t *testing.T) {
+	knownissue.ExpectFailure(t, "uncorrelated uncentered features have rank one off the diagonal", func() error {
+		means, deviations := []float64{1, 7.4, 37, 140, 80}, []float64{0, 0.05, 0.5, 3, 12}
+		moments := squareMatrix{len(means), buildSecondMoments(means, len(means), 0)}
+		for index, deviation := range deviations {
+			moments.getRow(index)[index] += deviation * deviation
+		}
+		if moments.hasLowRankOffDiagonal() {
+			return fmt.Errorf("means=%v: hasLowRank=true, expected false", means)
+		}
+		return nil
+	})
+}
