@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -89,11 +90,11 @@ func newValidatorVerifyCommand() *cobra.Command {
 		Short: "Check every file of a validator or a backup, and each log entry against the stored checkpoint",
 	}
 	directory := addValidatorDirectoryFlag(command)
-	backupPath := command.Flags().String("backup", "",
+	backupPaths := command.Flags().StringArray("backup", nil,
 		"read this backup `FILE`, and each further argument, instead of the validator directory")
 	command.MarkFlagsMutuallyExclusive("directory", "backup")
 	command.Args = func(command *cobra.Command, arguments []string) error {
-		if *backupPath != "" {
+		if len(*backupPaths) > 0 {
 			return nil
 		}
 		return cobra.NoArgs(command, arguments)
@@ -117,12 +118,13 @@ func newValidatorVerifyCommand() *cobra.Command {
 			"%sintact, with %d log entries up to round %d", linePrefix, contents.EntryCount, contents.Round), nil
 	}).RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *backupPath == "" {
+		if len(*backupPaths) == 0 {
 			return verifyOne(command, nil)
 		}
 		var failures []error
-		for _, path := range append([]string{*backupPath}, arguments...) {
-			if len(arguments) > 0 {
+		paths := slices.Concat(*backupPaths, arguments)
+		for _, path := range paths {
+			if len(paths) > 1 {
 				linePrefix = path + ": "
 			}
 			if err := verifyOne(command, []string{path}); err != nil {

@@ -10,4 +10,5 @@ archives=(backups/*.backup)
 echo damaged > "${archives[1]}"
 expect_failure "${archives[1]}: open backup" fedledger validator verify --backup backups/*.backup
 expect_failure "${archives[2]}: intact" fedledger validator verify --backup backups/*.backup
+expect_failure "${archives[1]}: open backup" fedledger validator verify --backup "${archives[1]}" --backup "${archives[2]}"
 expect_failure 'usage: fedledger validator verify' fedledger validator verify --directory south "${archives[1]}"

@@ -38,6 +38,9 @@ func loadKnownRole(directory string) (Role, error) {
 	content, err := textfile.ReadFile(filepath.Join(directory, RequestFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		role, err := loadStoredRole(directory)
+		if errors.Is(err, errUnknownRole) {
+			return loadFallbackRole(directory)
+		}
 		// The directory may be incomplete as yet, and a validator starts with corrupt records in order to refill them.
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrCorrupt) {
 			return RoleValidator, nil

@@ -67,6 +67,7 @@ func loadBackupSource(directory string, options BackupOptions) (*backupSource, e
 	if err != nil {
 		return nil, err
 	}
+	founding.AddFallbackRole(files.plaintexts, role)
 	return &backupSource{
 		serviceFiles: files, options: options, directory: directory, role: role,
 		dataDirectory:  config.ResolvePath(directory, configuration.DataDirectory),

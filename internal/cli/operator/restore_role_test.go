@@ -38,5 +38,15 @@ func TestGatewayWithoutARoleFileHasTheRoleOfItsStoredRound(t *testing.T) {
 		if actual, err := founding.LoadRole(directory); err != nil || actual != expected {
 			t.Errorf("the role is %d with error %v, expected %d", actual, err, expected)
 		}
+		for restoreCount := 1; restoreCount <= 2; restoreCount++ {
+			backupPath := filepath.Join(t.TempDir(), "backup.zip")
+			requireNoError(t, writeBackup(t, directory, backupPath, restoreCount == 1))
+			directory = t.TempDir()
+			requireNoError(t, restoreBackup(backupPath, directory))
+			if actual, err := founding.LoadRole(directory); err != nil || actual != expected {
+				t.Errorf("after restore %d, the role is %d with error %v, expected %d",
+					restoreCount, actual, err, expected)
+			}
+		}
 	}
 }

@@ -32,6 +32,7 @@ const (
 // existing one, which is at least as recent.
 var optionalFileNames = []string{
 	trustfile.EpochsFileName, trustfile.ConflictFileName, founding.RequestFileName, founding.StandbyFileName,
+	founding.FallbackRoleFileName,
 }
 
 // listFiles returns the path of each required file outside the data directory, by its name in a backup.
