@@ -167,6 +167,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator counted as caught up before it had the log](bug-caught-up-without-the-log.md) | |
 | [A certificate without its block stalled a restored ledger for good](bug-certificate-without-its-block.md) | |
 | [`os.chdir` or `sys.exit` in a run cost all later rounds](bug-chdir-and-exit-in-a-run.md) | |
+| [The checks of missed rounds cost credit behind a slow link](bug-checks-cost-live-credit.md) | |
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
 | [Five suspected ways to exceed the close bound](bug-close-bound-suspicions.md) | |
 | [The documented loop of loss confirmations could hang](bug-confirm-loss-loop-hangs.md) | |
@@ -174,7 +175,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [A renamed workstation called a credited round `late`](bug-credit-of-former-name.md) | |
-| [A renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
+| [Partly open: a renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
 | [A damaged record after a restore turned unchecked rounds into `absent`](bug-damaged-record-drops-unchecked-rounds.md) | |
@@ -247,8 +248,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
+| [`--last-round` exited with that round `unknown`](bug-last-round-stays-unknown.md) | |
 | [A link loss shortly before the upload deadline cost the round beside a healthy standby](bug-late-link-loss.md) | |
 | [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
+| [After a restore without a role, later backups lacked it too](bug-later-backups-lack-role.md) | |
 | [After an upgrade, a payload of the old protocol stayed pending and got its author banned](bug-legacy-payload-stays-pending.md) | |
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
@@ -400,6 +403,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
+| [`validator verify` read only the last `--backup`](bug-verify-ignores-repeated-flag.md) | |
 | [`validator verify` refused several backups](bug-verify-refuses-several-backups.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`/api/receipt` answered 409 after `validator status --wait`](bug-wait-ends-before-checkpoint.md) | |

@@ -7,4 +7,4 @@
   `unchecked_rounds`, so a restart continues the checks. Gaps that earlier releases recorded stay `absent`.
 - **Tests.** `TestRestoredAgentFetchesTheCreditsAfterItsBackup`, `TestMissedRoundsBecomeAbsentAcrossARestart`.
 - **Cost.** Each missed round gets a record, and a download of its entries. So that this does not delay current rounds, the checks start at a random time and,
-  by calculation, use about 12 KB/s. With 2,400 workstations, a missed day of 10-minute rounds then takes 5 hours to check.
+  by calculation, use about 12 KB/s, or [less on a slow link](bug-checks-cost-live-credit.md). With 2,400 workstations, a missed day of 10-minute rounds then takes 5 hours to check.

@@ -45,13 +45,21 @@ func (pending *backlog) removeRound(round uint64) {
 	pending.rounds = slices.DeleteFunc(pending.rounds, func(other uint64) bool { return other == round })
 }
 
+// deferRound makes round the last that completeBacklog tries, so that a check that always fails blocks no other.
+func (pending *backlog) deferRound(round uint64) {
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	otherRounds := slices.DeleteFunc(pending.rounds, func(other uint64) bool { return other == round })
+	pending.rounds = slices.Insert(otherRounds, 0, round)
+}
+
 func (pending *backlog) listRounds() []uint64 {
 	pending.mutex.Lock()
 	defer pending.mutex.Unlock()
 	return slices.Clone(pending.rounds)
 }
 
-// runBacklog completes records until ctx ends or the disk fails. Once finished is closed, it tries each once more.
+// runBacklog completes records until ctx ends or the disk fails. Once finished is closed, it makes one more pass.
 // It also archives old records, because no other goroutine rewrites those.
 func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) error {
 	var archivedAt time.Time
@@ -67,6 +75,9 @@ func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) er
 		case <-agent.backlog.added:
 		case <-time.After(agent.getBacklogDelay()):
 		case <-finished:
+			if err := agent.queueLastRound(); err != nil {
+				return err
+			}
 			return agent.completeBacklog(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -86,10 +97,14 @@ func (agent *agent) completeBacklog(ctx context.Context) error {
 		// An operator may delete old records.
 		isComplete := errors.Is(err, fs.ErrNotExist) || err == nil && record.Result != nil
 		if err == nil && !isComplete {
-			isMissed := record.IsMissed
+			isMissed, startedAt := record.IsMissed, time.Now()
+			if isMissed && !agent.missed.isCheckDue() {
+				continue
+			}
 			isComplete, err = agent.completeRecord(ctx, record, backlogTimeout)
 			if isMissed {
-				agent.missed.delayNextCheck(record.Result)
+				agent.missed.delayNextCheck(record.Result, time.Since(startedAt))
+				agent.backlog.deferRound(round)
 			}
 		}
 		if isComplete {

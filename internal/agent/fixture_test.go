@@ -207,9 +207,9 @@ func (cluster *testCluster) startTrainingAgent(index int) {
 }
 
 // startTrainer starts a socket trainer that returns the values (round, index) in each round.
-func (cluster *testCluster) startTrainer(index int) {
+func (cluster *testCluster) startTrainer(index int) (stop func()) {
 	client := cluster.newSocketClient(index)
-	cluster.startInBackground(func(ctx context.Context) (err error) {
+	return cluster.startInBackground(func(ctx context.Context) (err error) {
 		for round := uint64(0); err == nil; {
 			if round, _, err = client.fetchTask(ctx, round); err == nil {
 				_, err = client.sendUpdate(ctx, round, encodeModel("", float64(round%8), float64(index)))

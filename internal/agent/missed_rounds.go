@@ -21,6 +21,12 @@ const (
 	// therefore limits the checks to about 12 KB/s, at which an agent that runs 40 hours a week catches up.
 	checkDelayPerContribution = 50 * time.Millisecond
 	minCheckDelay             = 250 * time.Millisecond
+	// checkDurationFactor times the duration of a check is the least delay after it. A check takes longer on a busy
+	// link, so the checks of 40 workstations use under a third of the capacity that current rounds leave.
+	checkDurationFactor = 100
+	// Nothing is known about the link before the first check, so its delay is spread over a longer period.
+	firstCheckWindowPerContribution = 2 * time.Second
+	maxFirstCheckWindow             = 20 * time.Minute
 	// maxBacklogSizeForCheck is the size of the backlog from which no missed round is added to it.
 	maxBacklogSizeForCheck = 8
 )
@@ -86,17 +92,24 @@ func (missed *missedRounds) removeLastRound(round uint64) {
 func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals []RoundInterval) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
-	if missed.nextCheckAt.IsZero() || len(missed.intervals) == 0 {
-		missed.nextCheckAt = time.Now().Add(rand.N(computeCheckDelay(result)))
+	if missed.nextCheckAt.IsZero() || len(missed.intervals) == 0 && len(intervals) > 0 {
+		delay := max(time.Until(missed.nextCheckAt), rand.N(computeFirstCheckWindow(result)))
+		missed.nextCheckAt = time.Now().Add(delay)
 	}
 	missed.intervals = append(missed.intervals, intervals...)
 }
 
 // delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it.
-func (missed *missedRounds) delayNextCheck(result *workstation.Result) {
+func (missed *missedRounds) delayNextCheck(result *workstation.Result, checkDuration time.Duration) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
-	missed.nextCheckAt = time.Now().Add(computeCheckDelay(result))
+	missed.nextCheckAt = time.Now().Add(max(computeCheckDelay(result), checkDurationFactor*checkDuration))
+}
+
+func (missed *missedRounds) isCheckDue() bool {
+	missed.mutex.Lock()
+	defer missed.mutex.Unlock()
+	return !time.Now().Before(missed.nextCheckAt)
 }
 
 // getCheckDelay returns the time until the next check, or refusalRetryDelay if none is scheduled.
@@ -116,6 +129,14 @@ func computeCheckDelay(result *workstation.Result) time.Duration {
 	return max(minCheckDelay, time.Duration(result.ContributionCount)*checkDelayPerContribution)
 }
 
+func computeFirstCheckWindow(result *workstation.Result) time.Duration {
+	if result == nil {
+		return minCheckDelay
+	}
+	window := time.Duration(result.ContributionCount) * firstCheckWindowPerContribution
+	return min(max(minCheckDelay, window), maxFirstCheckWindow)
+}
+
 func (record *Record) hasUncheckedRound(round uint64) bool {
 	return slices.ContainsFunc(record.UncheckedRounds, func(interval RoundInterval) bool {
 		return interval.First <= round && round <= interval.Last
@@ -128,6 +149,18 @@ func (agent *agent) getBacklogDelay() time.Duration {
 		return refusalRetryDelay
 	}
 	return min(refusalRetryDelay, agent.missed.getCheckDelay())
+}
+
+// queueLastRound makes the check of LastRound due if that round was missed, so that the agent exits with its outcome.
+func (agent *agent) queueLastRound() error {
+	intervals := agent.missed.listIntervals()
+	if len(intervals) == 0 || intervals[len(intervals)-1].Last != agent.LastRound {
+		return nil
+	}
+	agent.missed.mutex.Lock()
+	agent.missed.nextCheckAt = time.Now()
+	agent.missed.mutex.Unlock()
+	return agent.queueMissedRound()
 }
 
 // queueMissedRound moves the latest missed round to the backlog if a check is due. Its error is that of the disk.
@@ -152,6 +185,5 @@ func (agent *agent) queueMissedRound() error {
 	// runRound reads the two in the opposite order, so its record has the round in at least one.
 	agent.backlog.addRounds(interval.Last)
 	agent.missed.removeLastRound(interval.Last)
-	agent.missed.delayNextCheck(nil)
 	return nil
 }
