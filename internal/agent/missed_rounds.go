@@ -22,8 +22,10 @@ const (
 	checkDelayPerContribution = 50 * time.Millisecond
 	minCheckDelay             = 250 * time.Millisecond
 	// checkDurationFactor times the duration of a check is the least delay after it. A check takes longer on a busy
-	// link, so the checks of 40 workstations use under a third of the capacity that current rounds leave.
+	// link, so the checks of 40 workstations use about a third of what current rounds leave of a slow one.
 	checkDurationFactor = 100
+	// checkLatency is the part of that duration that counts as round trips, which use no capacity.
+	checkLatency = 100 * time.Millisecond
 	// Nothing is known about the link before the first check, so its delay is spread over a longer period.
 	firstCheckWindowPerContribution = 2 * time.Second
 	maxFirstCheckWindow             = 20 * time.Minute
@@ -103,7 +105,8 @@ func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals
 func (missed *missedRounds) delayNextCheck(result *workstation.Result, checkDuration time.Duration) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
-	missed.nextCheckAt = time.Now().Add(max(computeCheckDelay(result), checkDurationFactor*checkDuration))
+	delay := max(computeCheckDelay(result), checkDurationFactor*(checkDuration-checkLatency))
+	missed.nextCheckAt = time.Now().Add(delay)
 }
 
 func (missed *missedRounds) isCheckDue() bool {
