@@ -209,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
 | [The examples' check of the noise had been loosened](bug-examples-test-was-loosened.md) | |
+| [An expired share key ended the first round after a restart](bug-expired-key-ends-the-first-round.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
 | [A failed start forgot that the disk was rolled back](bug-failed-start-forgets-rollback.md) | |

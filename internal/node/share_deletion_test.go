@@ -178,3 +178,27 @@ func TestIdleLedgerReplacesOnlyAUsedShareKey(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredShareKeyDoesNotEndTheRoundRightAfterARestart(t *testing.T) {
+	const lifetime = 24 * time.Hour
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.RunRound(cluster.Workstations...)
+	keyStore := &countingShareKeyStore{}
+	cluster.Validators[3].AdjustConfig = func(config *node.Config) {
+		config.ShareKeyStore = keyStore
+		config.ShareKeyLifetime = lifetime
+	}
+	stopValidators(cluster)
+	cluster.RunFor(2 * lifetime)
+	for _, validator := range cluster.Validators {
+		validator.Start()
+	}
+	cluster.RunFor(14 * time.Minute)
+	if round := cluster.Validators[0].Node.GetStatus().Round; round != 2 {
+		t.Fatalf("round is %d before any workstation has returned, expected 2", round)
+	}
+	cluster.RunFor(2 * time.Minute)
+	if expected := (countingShareKeyStore{1, 1}); *keyStore != expected {
+		t.Errorf("the counts of share keys are %+v, expected %+v", *keyStore, expected)
+	}
+}

@@ -14,6 +14,10 @@ import (
 // shareKeyRetryDelay follows a failure of the ShareKeyStore.
 const shareKeyRetryDelay = 10 * time.Second
 
+// idleRotationDivisor divides ShareKeyLifetime into the time for which a rotation waits for a round's first check-in,
+// also after a restart: 15 minutes by default.
+const idleRotationDivisor = 96
+
 // ShareKeyStore holds the private share keys. A rotation calls it outside the event loop, one call at a time.
 type ShareKeyStore interface {
 	// CreateKey returns a fresh random key that survives a power loss.
@@ -86,15 +90,16 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 }
 
 // isRotationDue reports whether the key of hospital has expired. A rotation ends a round without check-ins, so in one
-// it waits for check_in_timeout, and skips a key that has decrypted nothing.
+// it waits for workstations, and skips a key that has decrypted nothing.
 func (ring *shareKeyRing) isRotationDue(hospital string) bool {
 	state := ring.state
 	now := state.GetTime()
 	if len(state.CheckIns) == 0 {
 		now = ring.Host.Now() // The agreed time does not advance.
 		lastActiveRound := state.Domain.Round - 1 - state.Snapshot.Governance.IdleRoundCount
+		checkInTimeout := time.Duration(state.Membership.Settings.CheckInTimeout)
 		if lastActiveRound < max(1, ring.firstKeyRound) ||
-			now.Sub(ring.openedAt) < time.Duration(state.Membership.Settings.CheckInTimeout) {
+			now.Sub(ring.openedAt) < max(checkInTimeout, ring.ShareKeyLifetime/idleRotationDivisor) {
 			return false
 		}
 	}
