@@ -98,8 +98,9 @@ func (ring *shareKeyRing) isRotationDue(hospital string) bool {
 		now = ring.Host.Now() // The agreed time does not advance.
 		lastActiveRound := state.Domain.Round - 1 - state.Snapshot.Governance.IdleRoundCount
 		checkInTimeout := time.Duration(state.Membership.Settings.CheckInTimeout)
-		if lastActiveRound < max(1, ring.firstKeyRound) ||
-			now.Sub(ring.openedAt) < max(checkInTimeout, ring.ShareKeyLifetime/idleRotationDivisor) {
+		// The end of each paused round restarts the delay.
+		delay := min(ring.ShareKeyLifetime/idleRotationDivisor, maxPausedRoundAge/4)
+		if lastActiveRound < max(1, ring.firstKeyRound) || now.Sub(ring.openedAt) < max(checkInTimeout, delay) {
 			return false
 		}
 	}
