@@ -105,3 +105,11 @@ func TestLastRoundIsCheckedBeforeTheAgentExits(t *testing.T) {
 		}
 	})
 }
+
+func TestSuspensionDuringACheckCountsAsATimeout(t *testing.T) {
+	var missed missedRounds
+	missed.delayNextCheck(nil, time.Hour)
+	if delay, maxDelay := time.Until(missed.nextCheckAt), checkDurationFactor*backlogTimeout; delay > maxDelay {
+		t.Errorf("delay is %v, expected at most %v", delay, maxDelay)
+	}
+}

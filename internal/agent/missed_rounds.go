@@ -105,7 +105,8 @@ func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals
 func (missed *missedRounds) delayNextCheck(result *workstation.Result, checkDuration time.Duration) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
-	delay := max(computeCheckDelay(result), checkDurationFactor*(checkDuration-checkLatency))
+	// Only a suspended process exceeds backlogTimeout.
+	delay := max(computeCheckDelay(result), checkDurationFactor*(min(checkDuration, backlogTimeout)-checkLatency))
 	missed.nextCheckAt = time.Now().Add(delay)
 }
 
