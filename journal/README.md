@@ -364,6 +364,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A second upload let each faulty workstation invalidate two drafts](bug-second-upload-doubled-drafts.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
+| [The default server momentum amplifies the noise](bug-server-momentum-amplifies-noise.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
@@ -386,6 +387,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [Validators that missed a lost close released a workstation's other secret (partly fixed)](bug-survivors-release-the-other-secret.md) | |
+| [A suspended agent postponed its checks of missed rounds](bug-suspension-delays-checks.md) | |
 | [`audit sync` ignored the age of cosignatures](bug-sync-ignored-witness-age.md) | |
 | [`audit sync` ignored a witnessed head before the end of the archive](bug-sync-skips-archived-witnessed-head.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |

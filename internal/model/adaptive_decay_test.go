@@ -127,7 +127,7 @@ func TestSmallTensorDoesNotShowRareCodesUnderAdam(t *testing.T) {
 func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderAdam(t *testing.T) {
 	knownissue.ExpectFailure(t, "a few decayed coefficients pass for those of raw features", func() error {
 		training := codeLayerTraining{computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4}
-		if errorCount := training.countRareCodeErrors(1, 16); errorCount < 2 {
+		if errorCount := training.countRareCodeErrorsInShape(1, 324, 300); errorCount < 2 {
 			return fmt.Errorf("errorCount=%g, expected at least 2", errorCount)
 		}
 		return nil
@@ -140,7 +140,7 @@ func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderRMSpropOrAdagrad(t
 		"Adagrad": {computeStep: (*optimizerState).computeAdagradStep, weightDecay: 1e-4},
 	} {
 		knownissue.ExpectFailure(t, "a few coefficients that "+name+" decays pass for active", func() error {
-			if errorCount := training.countRareCodeErrors(1, 8); errorCount < 2 {
+			if errorCount := training.countRareCodeErrorsInShape(1, 316, 300); errorCount < 2 {
 				return fmt.Errorf("errorCount=%g, expected at least 2", errorCount)
 			}
 			return nil

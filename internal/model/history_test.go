@@ -13,17 +13,24 @@ import (
 // unscaledClassifier has 10 classes, 60+extraFeatureCount features of which every second is 300 times larger, and
 // absentCount codes whose coefficients the solver takes almost to zero. It starts from random values.
 type unscaledClassifier struct {
-	extraFeatureCount, absentCount int
+	extraFeatureCount, absentCount, extraRoundCount int
 	// The errors of a site's coefficients are relative to their deviation. roundError is drawn anew in each round.
 	siteError, roundError float64
+	// isStandardized gives all features the same unit.
+	isStandardized bool
 }
 
 // checkAccuracy calls afterRound after each round, if that is not nil.
 func (classifier unscaledClassifier) checkAccuracy(afterRound func(round int, consortium *testConsortium)) error {
-	const classCount, deviation, warmUpRoundCount, roundCount = 10, 0.3, 10, 10
+	const classCount, deviation, roundCount = 10, 0.3, 10
+	warmUpRoundCount := 10 + classifier.extraRoundCount
 	featureCount := 60 + classifier.extraFeatureCount
 	rowLength := featureCount + classifier.absentCount
-	getUnit := func(index int) float64 { return []float64{1, 1.0 / 300}[index%2] }
+	units := []float64{1, 1.0 / 300}
+	if classifier.isStandardized {
+		units[1] = 1
+	}
+	getUnit := func(index int) float64 { return units[index%2] }
 	random := rand.New(rand.NewPCG(1, 1))
 	truth := drawNormalValues(random, classCount*rowLength)
 	siteErrors := drawNormalValues(random, 4*len(truth))
@@ -91,7 +98,8 @@ func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyFromARandomStart(t *testing
 }
 
 func TestConvergedClassifierOnUnscaledFeaturesNeedsNoHistory(t *testing.T) {
-	err := unscaledClassifier{siteError: 0.1}.checkAccuracy(func(round int, consortium *testConsortium) {
+	classifier := unscaledClassifier{siteError: 0.1, extraFeatureCount: 60}
+	err := classifier.checkAccuracy(func(round int, consortium *testConsortium) {
 		if round >= 10 {
 			consortium.histories = nil
 		}
@@ -118,28 +126,44 @@ func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyBesideDecayedCodes(t *testi
 }
 
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyWithServerMomentum(t *testing.T) {
-	classifier := unscaledClassifier{siteError: 0.7, roundError: 0.1}
+	classifier := unscaledClassifier{siteError: 0.7, roundError: 0.1, extraFeatureCount: 60}
 	if err := classifier.checkAccuracy(nil); err != nil {
 		t.Fatalf("without momentum: %v", err)
 	}
 	knownissue.ExpectFailure(t, "server momentum carries the noise of a random start into later rounds", func() error {
-		var models [][]float64
-		return classifier.checkAccuracy(func(round int, consortium *testConsortium) {
-			values := readValues(consortium.global, "table")
-			if round >= 2 {
-				for index := range values {
-					values[index] += 0.5 * (models[round-1][index] - models[round-2][index])
-				}
-			}
-			models = append(models, values)
-			_, consortium.global = inferModel(buildTable(consortium.manifest.Tensors[0].Shape[0], values))
-		})
+		return classifier.checkAccuracyWithMomentum(0.5)
 	})
 }
 
+func (classifier unscaledClassifier) checkAccuracyWithMomentum(momentum float64) error {
+	var models [][]float64
+	return classifier.checkAccuracy(func(round int, consortium *testConsortium) {
+		values := readValues(consortium.global, "table")
+		if round >= 2 {
+			for index := range values {
+				values[index] += momentum * (models[round-1][index] - models[round-2][index])
+			}
+		}
+		models = append(models, values)
+		_, consortium.global = inferModel(buildTable(consortium.manifest.Tensors[0].Shape[0], values))
+	})
+}
+
+func TestStandardizedClassifierKeepsItsAccuracyWithServerMomentum(t *testing.T) {
+	classifier := unscaledClassifier{
+		siteError: 0.7, roundError: 0.1, extraFeatureCount: 60, extraRoundCount: 40, isStandardized: true,
+	}
+	if err := classifier.checkAccuracyWithMomentum(0.5); err != nil {
+		t.Errorf("momentum=0.5: %v", err)
+	}
+	knownissue.ExpectFailure(t, "the default server momentum amplifies the noise",
+		func() error { return classifier.checkAccuracyWithMomentum(0.9) })
+}
+
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyIfFitsVaryWidely(t *testing.T) {
-	knownissue.ExpectFailure(t, "the noise follows the variation of a site's fits",
-		func() error { return unscaledClassifier{siteError: 0.7, roundError: 0.4}.checkAccuracy(nil) })
+	knownissue.ExpectFailure(t, "small coefficients that often change sign pass for decayed weights", func() error {
+		return unscaledClassifier{siteError: 0.7, roundError: 0.5, extraFeatureCount: 60}.checkAccuracy(nil)
+	})
 }
 
 func TestClassifierKeepsItsAccuracyWithDifferentSites(t *testing.T) {
