@@ -6,5 +6,4 @@
 - **Fix:** Each digest is one item of the fetcher.
 - **Test:** `catchup.TestEachMissingArtifactIsRequestedOnce`.
 - **Cost:** A silent first source now costs its timeout, as for any other artifact.
-- **Limit:** With seeds 0 to 59, that test's schedule with uploads of 3 s failed 12 times before the fix, and fails with seeds 12, 16 and 43 after it. No credit is lost in them:
-  stripes and artifacts for the validator and its standby share the link, and the last ones miss the 60 s of the final catch-up.
+- **Limit:** With seeds 0 to 59, that test's schedule with uploads of 3 s failed 12 times before the fix. The 3 failures after it had [another cause](bug-idle-standby-duplicates-the-model-download.md).

@@ -189,6 +189,7 @@ func (session *Session) answerArtifact() *protocol.Response {
 	case request.Digest == nil:
 		return protocol.Refuse(protocol.RefusalInvalid, "the request has no digest")
 	case !light.models.Has(light.roles.view.Opening.Model):
+		light.models.reader.isPrefetching = false
 		return nil // One workstation's downloads must not slow the model that all the others wait for.
 	}
 	if refusal := light.models.fetchArtifact(*request.Digest); refusal != nil {

@@ -40,6 +40,7 @@ func newModelCache(light *Node) *modelCache {
 
 // fetchModel gets the model before a workstation asks, so that an idle standby has it when its validator fails.
 func (cache *modelCache) fetchModel(opening *protocol.Opening) {
+	cache.reader.isPrefetching = !cache.Has(opening.Model)
 	_ = cache.fetchArtifact(opening.Model) // The next update asks again after a refusal.
 }
 

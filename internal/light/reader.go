@@ -54,6 +54,8 @@ type reader struct {
 	lookups map[wire.Digest]*lookup
 	needed  []*lookup
 	sources sourceOrder
+	// isPrefetching is set in an update in which the round's model is missing and no client waits for it.
+	isPrefetching bool
 }
 
 type lookup struct {
@@ -73,6 +75,8 @@ type lookup struct {
 	latestBehind *answer
 	// useCount counts the single-use answers so far.
 	useCount int
+	// hasFalseAnswer is set once an answer has failed verification.
+	hasFalseAnswer bool
 }
 
 func newReader(light *Node, kind wire.Kind) *reader {
@@ -150,6 +154,9 @@ func (reader *reader) newItem(needed *lookup) transfer.Item {
 	if len(sources) == 0 {
 		clear(needed.votes) // The true answer has changed during the vote.
 	}
+	if reader.isPrefetching && !needed.hasFalseAnswer {
+		sources = reader.sources.selectPrefetchSources(sources)
+	}
 	sizeBytes := reader.computeMaxAnswerBytes()
 	return transfer.Item{
 		ID: needed.id, Request: needed.message.WithMaxAnswerBytes(sizeBytes), SizeBytes: sizeBytes,
@@ -226,6 +233,7 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 	case verdict != nil:
 		light.Logger.Debug("rejected an answer", "from", from, "refusal", checked.Refusal, "cause", verdict)
 		if checked.Refusal == nil {
+			asked.hasFalseAnswer = true
 			reader.sources.demoteSource(from)
 		}
 		return

@@ -31,7 +31,7 @@ func (order *sourceOrder) listSources() []identity.PublicKey {
 	// between gateways, or adjacent faulty validators would cost f timeouts and give their successor all their load.
 	self, _ := light.context.FindGateway(light.self)
 	hospital := self.GetHospital()
-	own := light.context.Membership.Hospitals[hospital].Key
+	own := order.getHospitalKey()
 	assigned := sources[int(hospital)%len(sources)]
 	rand.New(rand.NewChaCha8(light.self)).Shuffle(len(sources), reflect.Swapper(sources))
 	sources = moveToFront(moveToFront(sources, assigned), own)
@@ -48,6 +48,27 @@ func (order *sourceOrder) listSources() []identity.PublicKey {
 		return moveToFront(sources, own)
 	}
 	return sources
+}
+
+// getHospitalKey returns the key of a standby's own validator, or that of a member's first gateway.
+func (order *sourceOrder) getHospitalKey() identity.PublicKey {
+	context := order.light.context
+	self, _ := context.FindGateway(order.light.self)
+	return context.Membership.Hospitals[self.GetHospital()].Key
+}
+
+// selectPrefetchSources restricts sources to a standby's own validator if that is among them. It may still be fetching
+// the model, and a second download would share its link. It is not asked before it has opened the round, because it
+// would refuse.
+func (order *sourceOrder) selectPrefetchSources(sources []identity.PublicKey) []identity.PublicKey {
+	own := order.getHospitalKey()
+	switch {
+	case !slices.Contains(sources, own):
+		return sources
+	case order.light.peers.GetStatus(own).Round < order.light.context.Domain.Round:
+		return nil
+	}
+	return []identity.PublicKey{own}
 }
 
 func moveToFront(keys []identity.PublicKey, key identity.PublicKey) []identity.PublicKey {
