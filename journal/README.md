@@ -365,7 +365,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A second upload let each faulty workstation invalidate two drafts](bug-second-upload-doubled-drafts.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
-| [The default server momentum amplifies the noise](bug-server-momentum-amplifies-noise.md) | |
+| [The default server momentum amplified the noise](bug-server-momentum-amplifies-noise.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |

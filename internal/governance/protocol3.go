@@ -21,7 +21,9 @@ func (executor *Executor) applyChange(
 	case change.hasRequest():
 		err = change.verifyRequest()
 	case change.Kind == SetSettings:
-		err = new(members.Settings).UpdateExplicitly(change.Settings)
+		// The copy gets the default momentum of a new optimizer, which applyTo then keeps.
+		members = new(*members)
+		err = members.Settings.UpdateExplicitly(change.Settings)
 	}
 	if err != nil {
 		return nil, err

@@ -40,6 +40,34 @@ func TestZeroDoesNotSelectADefault(t *testing.T) {
 	}
 }
 
+func TestChangeOfOptimizerSelectsItsDefaultMomentum(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	for index, step := range []struct {
+		isProtocol3 bool
+		settings    map[string]string
+		expected    float64
+	}{
+		{true, map[string]string{"server_optimizer": "fedavgm"}, 0.9},
+		{false, map[string]string{"server_optimizer": "fedavgm", "server_learning_rate": "0.5"}, 0.9},
+		{false, map[string]string{"server_optimizer": "fedadam", "server_momentum": "0.95"}, 0.95},
+		{false, map[string]string{"server_optimizer": "fedavgm"}, 0.5},
+		{false, map[string]string{"noise_ratio": "0.25"}, 0.5},
+		{false, map[string]string{"server_optimizer": "fedadam"}, 0.9},
+		{false, map[string]string{"server_optimizer": "fedavgm", "server_momentum": "0"}, 0},
+		{true, map[string]string{"server_optimizer": "fedadam"}, 0},
+	} {
+		if step.isProtocol3 {
+			ledger.executor.UseProtocol3Rules()
+		}
+		id := ledger.proposeChange(Change{Kind: SetSettings, Settings: step.settings}, 0, 1, 2)
+		ledger.finishRound()
+		ledger.requireOutcome(id, auditlog.OutcomeApplied)
+		if actual := ledger.members.Settings.GetOptimizer().Momentum; actual != step.expected {
+			t.Errorf("step %d: server_momentum=%g after %v, expected %g", index, actual, step.settings, step.expected)
+		}
+	}
+}
+
 func TestUnsafeProposalOfAnEarlierProtocolIsRejected(t *testing.T) {
 	unsigned := newAddition("joining")
 	unsigned.RequestProof = RequestProof{}

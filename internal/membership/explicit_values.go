@@ -1,6 +1,10 @@
 package membership
 
-import "fmt"
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/model"
+)
 
 // zeroIsDefaultNames lists the settings whose stored zero value selects the default, and is outside their range.
 var zeroIsDefaultNames = []string{
@@ -8,8 +12,12 @@ var zeroIsDefaultNames = []string{
 	"weight_cap_ratio",
 }
 
-// UpdateExplicitly is Update, but refuses a value that would select the default instead of itself.
+// UpdateExplicitly is Update, but refuses a value that would select the default instead of itself. A change of
+// optimizer also resets the momentum.
 func (settings *Settings) UpdateExplicitly(values map[string]string) error {
+	if algorithm, isSet := values["server_optimizer"]; isSet {
+		settings.resetMomentum(model.Algorithm(algorithm))
+	}
 	if err := settings.Update(values); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// defaultServerMomentum applies to FedAdam, and to FedAvgM if that was selected before protocol 4.
 	defaultServerMomentum = 0.9
 	defaultServerBeta2    = 0.99
 	defaultServerTau      = 1e-3
@@ -41,6 +42,18 @@ func (settings *Settings) resolveOptimizer() model.Optimizer {
 		Momentum:     *cmp.Or(settings.ServerMomentum, new(defaultServerMomentum)),
 		Beta2:        *cmp.Or(settings.ServerBeta2, new(defaultServerBeta2)),
 		Tau:          *cmp.Or(settings.ServerTau, new(defaultServerTau)),
+	}
+}
+
+// resetMomentum selects the default momentum of algorithm, unless that is already the optimizer. FedAvgM's is stored
+// explicitly, because stored settings without a value mean defaultServerMomentum.
+func (settings *Settings) resetMomentum(algorithm model.Algorithm) {
+	switch algorithm {
+	case settings.resolveOptimizer().Algorithm:
+	case model.FedAvgM:
+		settings.ServerMomentum = new(model.DefaultFedAvgMMomentum)
+	default:
+		settings.ServerMomentum = nil
 	}
 }
 

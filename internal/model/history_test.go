@@ -18,10 +18,22 @@ type unscaledClassifier struct {
 	siteError, roundError float64
 	// isStandardized gives all features the same unit.
 	isStandardized bool
+	optimizer      Optimizer
 }
 
-// checkAccuracy calls afterRound after each round, if that is not nil.
 func (classifier unscaledClassifier) checkAccuracy(afterRound func(round int, consortium *testConsortium)) error {
+	return checkAccuracyLoss(classifier.measureLoss(afterRound), 2)
+}
+
+func checkAccuracyLoss(loss, maxLoss float64) error {
+	if loss > maxLoss {
+		return fmt.Errorf("the noise costs %.1f points, expected at most %g", loss, maxLoss)
+	}
+	return nil
+}
+
+// measureLoss calls afterRound after each round, if that is not nil.
+func (classifier unscaledClassifier) measureLoss(afterRound func(round int, consortium *testConsortium)) float64 {
 	const classCount, deviation, roundCount = 10, 0.3, 10
 	warmUpRoundCount := 10 + classifier.extraRoundCount
 	featureCount := 60 + classifier.extraFeatureCount
@@ -53,6 +65,7 @@ func (classifier unscaledClassifier) checkAccuracy(afterRound func(round int, co
 		initial[index] = (2*random.Float64() - 1) / math.Sqrt(float64(rowLength))
 	}
 	consortium := newTestConsortium(buildTable(classCount, initial))
+	consortium.optimizer = classifier.optimizer
 	loss := 0.0
 	for round := range warmUpRoundCount + roundCount {
 		means := make([]float64, len(truth))
@@ -72,10 +85,7 @@ func (classifier unscaledClassifier) checkAccuracy(afterRound func(round int, co
 			afterRound(round, consortium)
 		}
 	}
-	if loss > 2 {
-		return fmt.Errorf("the noise costs %.1f points, expected at most 2", loss)
-	}
-	return nil
+	return loss
 }
 
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyFromARandomStart(t *testing.T) {
@@ -156,8 +166,21 @@ func TestStandardizedClassifierKeepsItsAccuracyWithServerMomentum(t *testing.T) 
 	if err := classifier.checkAccuracyWithMomentum(0.5); err != nil {
 		t.Errorf("momentum=0.5: %v", err)
 	}
-	knownissue.ExpectFailure(t, "the default server momentum amplifies the noise",
+	knownissue.ExpectFailure(t, "a server momentum of 0.9 amplifies the noise",
 		func() error { return classifier.checkAccuracyWithMomentum(0.9) })
+}
+
+// Unlike checkAccuracyWithMomentum, this evaluates the model after the step of the optimizer.
+func TestFedAvgMKeepsTheAccuracyWithItsDefaultMomentum(t *testing.T) {
+	for _, isStandardized := range []bool{true, false} {
+		classifier := unscaledClassifier{
+			siteError: 0.7, roundError: 0.1, extraFeatureCount: 60, extraRoundCount: 40, isStandardized: isStandardized,
+			optimizer: Optimizer{Algorithm: FedAvgM, LearningRate: 1, Momentum: DefaultFedAvgMMomentum},
+		}
+		if err := checkAccuracyLoss(classifier.measureLoss(nil), 3); err != nil {
+			t.Errorf("isStandardized=%t: %v", isStandardized, err)
+		}
+	}
 }
 
 func TestClassifierOnUnscaledFeaturesKeepsItsAccuracyIfFitsVaryWidely(t *testing.T) {

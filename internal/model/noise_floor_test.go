@@ -14,12 +14,16 @@ type testConsortium struct {
 	encoding Encoding
 	source   *rand.ChaCha8
 	// histories has one element for each workstation.
-	histories []*History
+	histories      []*History
+	optimizer      Optimizer
+	optimizerState []byte
 }
 
 func newTestConsortium(file []byte) *testConsortium {
 	manifest, global := inferModel(file)
-	return &testConsortium{manifest, global, newDefaultEncoding(), rand.NewChaCha8([32]byte{}), nil}
+	return &testConsortium{
+		manifest: manifest, global: global, encoding: newDefaultEncoding(), source: rand.NewChaCha8([32]byte{}),
+	}
 }
 
 // applyRound takes the next levels from the first workstation.
@@ -41,8 +45,10 @@ func (consortium *testConsortium) applyRound(trainedFiles ...[]byte) {
 			aggregate[index] += value
 		}
 	}
-	consortium.global, _ = manifest.ApplyAggregate(consortium.global, aggregate, encoding, Weight{count, count},
+	next, _ := manifest.ApplyOptimizer(consortium.optimizer,
+		TrainingState{consortium.global, consortium.optimizerState}, aggregate, encoding, Weight{count, count},
 		passedTest)
+	consortium.global, consortium.optimizerState = next.Model, next.OptimizerState
 }
 
 func buildTable(rowCount int, values []float64) []byte {

@@ -17,6 +17,11 @@ const (
 	FedAdam Algorithm = "fedadam"
 )
 
+// DefaultFedAvgMMomentum keeps the feedback of the default noise stable in every roster. The noise is proportional to
+// an update, which contains the earlier noise that momentum has amplified
+// (journal/bug-server-momentum-amplifies-noise.md).
+const DefaultFedAvgMMomentum = 0.5
+
 const (
 	stepCountBytes = 8
 	momentDType    = safetensors.F32
