@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
@@ -222,9 +223,24 @@ func (session *Session) refuseStalledFetch() {
 	timeout := node.TimeoutFactor.Scale(modelFetchTimeout)
 	// A round's data can keep a holder's link from carrying any byte of its answer.
 	if now.Sub(task.progressAt) >= timeout && passCount >= task.passCount+2 &&
-		!node.catchup.MayPeerHoldArtifact(task.model.Model) {
+		!node.catchup.MayPeerHoldArtifact(task.model.Model, node.listModelApprovers(task.model.Model)) {
 		session.refuse(protocol.RefusalUnavailable, "no reachable validator has sent model %v for %v; only those of "+
 			"the proposer and the approvers hold it, so repeat the command once one of them runs, or have the model "+
 			"proposed again", task.model.Model, timeout)
 	}
+}
+
+// listModelApprovers returns the keys of the hospitals that have made or approved an open proposal of the model.
+func (node *Node) listModelApprovers(digest wire.Digest) (keys []identity.PublicKey) {
+	for _, proposal := range node.state.Governance.ListOpenProposals() {
+		if proposal.Change.Model != digest {
+			continue
+		}
+		for _, hospital := range node.state.Membership.Hospitals {
+			if slices.Contains(proposal.Approvers, hospital.Name) {
+				keys = append(keys, hospital.Key)
+			}
+		}
+	}
+	return keys
 }

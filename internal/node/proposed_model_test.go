@@ -120,3 +120,19 @@ func TestRequestForAModelThatItsConnectedProposerHasLostIsRefused(t *testing.T) 
 		t.Errorf("the refusal is %v, expected one for the missing model", refusal)
 	}
 }
+
+func TestSilentPeerThatHasNotApprovedAModelDoesNotDelayItsRefusal(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	approval := proposeModel(cluster)
+	cluster.Validators[0].Stop()
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindArtifact && envelope.From == 3
+	}
+	getResponse := startRequest(openOperatorSession(cluster.Validators[1]),
+		protocol.Request{Operation: protocol.SubmitAction, Action: approval})
+	cluster.RunFor(time.Minute)
+	if response := getResponse(); response == nil || response.Refusal == nil ||
+		!strings.Contains(response.Refusal.Reason, "no reachable validator has sent model") {
+		t.Errorf("the approval gets %+v, expected a refusal for the missing model", response)
+	}
+}

@@ -59,9 +59,9 @@ func (service *Service) GetArtifactProgress(digest wire.Digest) (passCount int, 
 	return service.countPasses(digest), service.artifacts.IsReceiving(digest) || service.Artifacts.IsWriting(digest)
 }
 
-// MayPeerHoldArtifact reports whether a connected validator has yet to deny that it has the artifact with digest.
-func (service *Service) MayPeerHoldArtifact(digest wire.Digest) bool {
-	return slices.ContainsFunc(service.GetState().Committee.Keys, func(key identity.PublicKey) bool {
+// MayPeerHoldArtifact reports whether a connected one of holders has yet to deny that it has the artifact with digest.
+func (service *Service) MayPeerHoldArtifact(digest wire.Digest, holders []identity.PublicKey) bool {
+	return slices.ContainsFunc(holders, func(key identity.PublicKey) bool {
 		return key != service.Self && service.Peers.IsConnected(key) &&
 			service.isCurrent(service.Peers.GetStatus(key)) && !slices.Contains(service.artifactDenials[digest], key)
 	})
