@@ -418,4 +418,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |
 | [A workstation discarded two read errors](bug-workstation-discards-read-errors.md) | |
 | [A zero-padded number in a flag was octal](bug-zero-padded-flags.md) | |
+| [The test tools read a zero-padded flag as octal](bug-zero-padded-tool-flags.md) | |
 | [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |

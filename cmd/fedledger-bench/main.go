@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli"
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/testing/bench/injector"
 	"tavora.example/fedledger/internal/testing/bench/namespaces"
@@ -41,6 +42,7 @@ func runCommandLine() int {
 		newTrafficCommand(namespaces.UploadCommand, "Send cross traffic to a sink", namespaces.RunUpload),
 		newByzantineCommand(), newProxyCommand(), newReplicaCommand(),
 	)
+	cli.RequireDecimalFlags(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "fedledger-bench:", err)
 		return 1

@@ -223,3 +223,9 @@ func TestSeveralMachinesAndTheChecksOfTheMerge(t *testing.T) {
 		t.Errorf("the last round is %+v, expected the others' figures and unfinished validator 1", last)
 	}
 }
+
+// As an octal number, 09 is invalid.
+func TestZeroPaddedFlagIsDecimal(t *testing.T) {
+	requireSuccess(t, "consensus", "--validators", "09", "--help")
+	requireFailure(t, "expected a decimal integer", "consensus", "--validators", "0x10", "--help")
+}

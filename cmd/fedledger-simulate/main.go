@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/cli"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/simulation"
 )
@@ -74,6 +75,7 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
+	cli.RequireDecimalFlags(command)
 	return command
 }
 

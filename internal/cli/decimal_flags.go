@@ -24,8 +24,8 @@ func (value decimalValue) Set(text string) error {
 	return value.Value.Set(number.String())
 }
 
-// requireDecimalFlags makes the integer flags of command and of all its subcommands decimal.
-func requireDecimalFlags(command *cobra.Command) {
+// RequireDecimalFlags makes the integer flags of command and of all its subcommands decimal.
+func RequireDecimalFlags(command *cobra.Command) {
 	wrapValue := func(flag *pflag.Flag) {
 		if integerTypePattern.MatchString(flag.Value.Type()) {
 			flag.Value = decimalValue{flag.Value}
@@ -34,6 +34,6 @@ func requireDecimalFlags(command *cobra.Command) {
 	command.Flags().VisitAll(wrapValue)
 	command.PersistentFlags().VisitAll(wrapValue)
 	for _, subcommand := range command.Commands() {
-		requireDecimalFlags(subcommand)
+		RequireDecimalFlags(subcommand)
 	}
 }

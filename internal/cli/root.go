@@ -39,7 +39,7 @@ func NewRootCommand() *cobra.Command {
 		newWorkstationCommand(),
 	)
 	addUsageToArgumentErrors(root)
-	requireDecimalFlags(root)
+	RequireDecimalFlags(root)
 	return root
 }
 
