@@ -190,6 +190,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A validator that missed its departure kept its secrets if one former peer was gone](bug-departed-founder-needs-every-peer.md) | |
+| [An added validator that missed its departure kept its secrets if one peer was gone](bug-departed-newcomer-needs-every-peer.md) | |
 | [A removed or replaced validator kept its share key, and its shares if it was down](bug-departed-validator-keeps-share-key.md) | |
 | [A departed validator kept the shares of an investigated round](bug-departed-validator-keeps-shares.md) | |
 | [The round of a deferred departure had the previous round's time](bug-departure-round-has-a-stale-time.md) | |

@@ -5,5 +5,4 @@
 - **Cause:** It needed the refusals of a quorum of its former committee. With four or five validators, those are all of its peers.
 - **Fix:** f+1 refusals suffice for a key that every epoch since the founding lists, because no honest validator can be behind its admission.
 - **Test:** `node.TestFounderDeletesItsSecretsWhenAnHonestPeerKeepsRejectingItsKey`.
-- **Limit:** An added validator still needs a quorum (`node.TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey`). It cannot tell fewer refusals from
-  those of faulty peers and honest ones that lag, which could then remove it. With too few peers, the operator installs a recent genesis file, which proves the departure.
+- **Follow-up:** An [added validator](bug-departed-newcomer-needs-every-peer.md) still needed a quorum.

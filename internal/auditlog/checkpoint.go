@@ -105,6 +105,16 @@ func OpenCheckpointStrict(committee *identity.Committee, checkpoint string) (Hea
 	return head, nil
 }
 
+// ListCheckpointSigners returns the validators that have signed checkpoint, which the caller has verified. The result
+// is nil unless it is a checkpoint of committee's epoch.
+func ListCheckpointSigners(committee *identity.Committee, checkpoint string) (keys []identity.PublicKey) {
+	_, attestations, _ := newSigningCommittee(committee).parseCheckpoint(checkpoint)
+	for _, attestation := range attestations {
+		keys = append(keys, committee.Keys[attestation.Signer])
+	}
+	return keys
+}
+
 // parseCheckpoint returns the head and the unverified attestations of at least a quorum of distinct validators.
 func (committee signingCommittee) parseCheckpoint(checkpoint string) (Head, []identity.Attestation, error) {
 	head, err := ParseHead(checkpoint)

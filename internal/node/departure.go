@@ -59,16 +59,28 @@ func (detector *departureDetector) hasDeparted() bool {
 
 // isRejectedByHonestPeer is all that a validator learns if it was down or cut off during its departure. An honest peer
 // refuses a founder only after its departure. It may also refuse an added validator before it has executed the
-// admission, but a quorum includes one that has.
+// admission. A quorum includes one that has executed it, and so do f+1 signers of a checkpoint of the state's epoch.
 func (detector *departureDetector) isRejectedByHonestPeer() bool {
-	rejectionCount := 0
-	for key, period := range detector.rejections {
-		if period.lastAt.Sub(period.firstAt) >= minRejectionDuration && detector.state.Committee.FindIndex(key) >= 0 {
+	committee := detector.state.Committee
+	if len(detector.rejections) < committee.GetThreshold() {
+		return false
+	}
+	rejectionCount := detector.countRejections(committee.Keys)
+	if rejectionCount < committee.GetQuorum() && !detector.isFounder() {
+		checkpoint, _ := detector.certifier.GetLatest()
+		rejectionCount = detector.countRejections(auditlog.ListCheckpointSigners(committee, checkpoint))
+	}
+	return rejectionCount >= committee.GetThreshold()
+}
+
+// countRejections returns how many of keys have refused this validator for minRejectionDuration.
+func (detector *departureDetector) countRejections(keys []identity.PublicKey) (rejectionCount int) {
+	for _, key := range keys {
+		if period := detector.rejections[key]; period.lastAt.Sub(period.firstAt) >= minRejectionDuration {
 			rejectionCount++
 		}
 	}
-	committee := detector.state.Committee
-	return rejectionCount >= committee.GetQuorum() || rejectionCount >= committee.GetThreshold() && detector.isFounder()
+	return rejectionCount
 }
 
 // isFounder reports whether each epoch up to that of the state lists this validator.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -117,7 +119,22 @@ func TestFounderDeletesItsSecretsWhenAnHonestPeerKeepsRejectingItsKey(t *testing
 	checkRejectionThreshold(t, cluster, cluster.Validators[4], directory, cluster.Validators[:2])
 }
 
-// Fewer peers may be faulty, or may not have executed the admission.
+// Validator 0 has not signed the latest checkpoint, so it may not have executed the admission, and does not count.
+func TestAddedValidatorDeletesItsSecretsWhenAnHonestSignerKeepsRejectingItsKey(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	added := cluster.AddHospital()
+	directories := attachDirectories(cluster)
+	cluster.Validators[0].Stop()
+	cluster.CheckIn(cluster.Workstations[1:]...)
+	cluster.Mask(cluster.Workstations[1:]...)
+	cluster.RunFor(time.Second)
+	isolateValidator(cluster, added)
+	added.Stop()
+	added.Start()
+	checkRejectionThreshold(t, cluster, added, directories[4], cluster.Validators[:3])
+}
+
+// Without a checkpoint of the new epoch, fewer peers may be faulty, or may not have executed the admission.
 func TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	added := cluster.AddHospital()
@@ -125,6 +142,18 @@ func TestValidatorDeletesItsSecretsWhenAQuorumKeepsRejectingItsKey(t *testing.T)
 	cluster.CheckIn(cluster.Workstations...)
 	isolateValidator(cluster, added)
 	checkRejectionThreshold(t, cluster, added, directories[4], cluster.Validators[:4])
+}
+
+func TestValidatorWithOneRemainingPeerDeletesItsSecrets(t *testing.T) {
+	cluster, directory := removeStoppedValidator(t)
+	cluster.Validators[4].Start()
+	rejectDials(cluster, cluster.Validators[4], cluster.Validators[:1], time.Minute)
+	knownissue.ExpectFailure(t, "a departed validator needs f+1 former peers to learn of its departure", func() error {
+		if len(directory.keys) > 0 {
+			return fmt.Errorf("the departed validator keeps %d share keys, expected 0", len(directory.keys))
+		}
+		return nil
+	})
 }
 
 func TestRunningValidatorThatMissesItsRemovalDeletesItsSecrets(t *testing.T) {
