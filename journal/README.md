@@ -146,6 +146,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [200,000 schedules](final-sweep.md) | |
 | [Final runs on 60 machines](final-runs.md) | |
 | [Review of four loosened tests](review-of-loosened-tests.md) | |
+| [Review of the changed pacing test and promise checks](review-of-pacing-and-promise-checks.md) | |
 | [Observations that no run had explained](unexplained-observations.md) | |
 
 ## Bugs
@@ -201,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [doctor reported faults at a healthy standby](bug-doctor-failed-a-healthy-standby.md) | |
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
+| [`doctor` succeeded although no validator had the current model](bug-doctor-passes-lost-model.md) | |
 | [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
 | [`doctor` read the frozen ledger of an upgraded standby](bug-doctor-read-a-frozen-ledger.md) | |
 | [The runner charged two rounds' egress to one](bug-egress-charged-to-an-earlier-round.md) | |
@@ -414,6 +416,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
 | [`/api/receipt` answered 409 after `validator status --wait`](bug-wait-ends-before-checkpoint.md) | |
 | [`status --wait` returned while whole segments were absent](bug-wait-ignores-absent-segments.md) | |
+| [`status --wait-rounds` returned for a validator without a share key](bug-wait-ignores-share-key.md) | |
 | [A waiting change shortened the check-in](bug-waiting-change-shortened-check-in.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
 | [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |

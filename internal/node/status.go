@@ -70,6 +70,9 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.MissingEntryCount = node.log.CountMissing()
 	status.MissingArtifactCount = node.countMissingArtifacts()
+	status.IsModelMissing = !node.artifacts.Has(state.Snapshot.Model) &&
+		!node.artifacts.IsWriting(state.Snapshot.Model) && node.roleManager.finishing == nil
+	status.IsShareKeyMissing = roles != nil && roles.custodian.ShareKey == nil
 	status.Rounds = node.recorder.ListRounds()
 	return status
 }

@@ -66,6 +66,10 @@ type Status struct {
 	// the validator has yet to store. It serves workstations meanwhile, but does not replace another one's disk.
 	MissingEntryCount    int64 `json:"missing_entry_count,omitempty"`
 	MissingArtifactCount int   `json:"missing_artifact_count,omitempty"`
+	// IsModelMissing reports that the validator neither has nor is computing the model with which Round has opened.
+	IsModelMissing bool `json:"model_missing,omitempty"`
+	// IsShareKeyMissing reports that the validator cannot decrypt the shares of Round, as after a restore.
+	IsShareKeyMissing bool `json:"share_key_missing,omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.
 	Rounds []RoundStatistics `json:"rounds"`
 	// EgressBytes counts what this process has sent to other validators.

@@ -109,7 +109,8 @@ func checkPeers(local localValidator, probes []probe, listenAddress string) (fin
 		summary.Severity = SeverityFailure
 		summary.Fix = "Fix the findings about single peers. If all have moved, set bootstrap_peer in config.toml."
 	}
-	return append(slices.Concat(findings, checkWaitingPeers(probes), checkLostShares(probes)), summary)
+	findings = slices.Concat(findings, checkWaitingPeers(probes), checkLostShares(probes), checkLostModel(probes))
+	return append(findings, summary)
 }
 
 // checkWaitingPeers reports restored validators that do not vote yet, which a ready one cannot tell from heartbeats.

@@ -201,9 +201,10 @@ func pollUntilSuccess(ctx context.Context, check func() error) error {
 }
 
 // WaitUntilReady waits until the validator serves clients, and until publishedCount rounds that open after that are
-// published.
+// published. A round counts only if the validator has its share key.
 func (client *Client) WaitUntilReady(ctx context.Context, publishedCount int) (status *protocol.Status, err error) {
 	var firstRound uint64
+	wasShareKeyMissing := false
 	published := map[uint64]bool{}
 	err = pollUntilSuccess(ctx, func() (err error) {
 		if status, err = client.GetStatus(ctx); err != nil {
@@ -213,6 +214,15 @@ func (client *Client) WaitUntilReady(ctx context.Context, publishedCount int) (s
 			return errors.New("the validator is catching up, lacks a quorum of peers, or is not in the committee")
 		}
 		firstRound = cmp.Or(firstRound, status.Round+1)
+		if wasShareKeyMissing {
+			firstRound = max(firstRound, status.Round)
+			clear(published)
+		}
+		wasShareKeyMissing = status.IsShareKeyMissing
+		if wasShareKeyMissing && publishedCount > 0 {
+			return fmt.Errorf("the validator has no share key for round %d; its log says if it cannot store one",
+				status.Round)
+		}
 		for _, round := range status.Rounds {
 			if round.Round >= firstRound && round.Outcome == auditlog.OutcomePublished && !round.ServedAt.IsZero() {
 				published[round.Round] = true

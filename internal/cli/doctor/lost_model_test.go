@@ -1,0 +1,36 @@
+package doctor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestModelThatEveryValidatorLacksIsAFailure(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.RunRound(cluster.Workstations...)
+	cluster.RunFor(time.Second)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindArtifact
+	}
+	for index, validator := range cluster.Validators {
+		validator.Stop()
+		artifact.NewCache(nil, validator.Disk).Retain(nil)
+		validator.Start()
+		cluster.RunFor(10 * time.Second)
+		var probes []probe
+		for _, probed := range cluster.Validators {
+			probes = append(probes, probe{status: probed.Node.GetStatus()})
+		}
+		isReported := slices.ContainsFunc(checkPeers(localValidator{}, probes, ""), func(finding Finding) bool {
+			return finding.Check == "model" && finding.Severity == SeverityFailure
+		})
+		if expected := index == 3; isReported != expected {
+			t.Errorf("with %d validators without the model: isReported=%t, expected %t", index+1, isReported, expected)
+		}
+	}
+}
