@@ -163,6 +163,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A backup could hold a log without a checkpoint](bug-backup-without-checkpoint.md) | |
 | [An exception group or a cancellation ended `run_trainer`](bug-base-exception-ends-trainer.md) | |
 | [Small batches used up a gateway's limit and lost punctual updates](bug-batch-limit-lost-updates.md) | |
+| [A BF16 scalar failed each round with NumPy 1.26](bug-bfloat16-scalar-with-numpy-1.md) | |
 | [The checkers missed three kinds of stall and lost credit](bug-blind-spots-of-the-checkers.md) | |
 | [A removed key was served as the bootstrap peer](bug-bootstrap-peer-was-served.md) | |
 | [A validator counted as caught up before it had the log](bug-caught-up-without-the-log.md) | |
@@ -265,6 +266,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Behind a light gateway, a round that a replaced key had earned stayed `unknown`](bug-light-gateway-rejects-replaced-key.md) | |
 | [A light gateway reported 0 verdicts for its convicted hospital](bug-light-gateway-reported-no-verdict.md) | |
 | [One validator made a light gateway state a late upload deadline](bug-light-gateway-stated-a-late-deadline.md) | |
+| [`load_arrays` used another order than the consortium](bug-load-arrays-ignored-natural-order.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A replaced key that only the log held was accepted under a new name](bug-logged-key-under-a-new-name.md) | |
 | [A member could not export with about 1,900 retained models](bug-long-model-list.md) | |
@@ -320,6 +322,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Padded shard deliveries held a gigabyte of memory](bug-padded-deliveries.md) | |
 | [A lost round closed again if only part of the quorum had released shares](bug-partial-release-is-closed-again.md) | |
 | [A proposed model was deleted after one round](bug-proposed-model-deleted.md) | |
+| [The Python package could not be imported on Windows](bug-python-import-on-windows.md) | |
 | [Accepted quotas exceeded what one gateway can serve](bug-quota-beyond-one-gateway.md) | |
 | [One hospital could block every new validator](bug-quota-blocked-a-validator.md) | |
 | [A data race on a socket's egress counter](bug-race-on-the-egress-counter.md) | |
@@ -398,6 +401,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |
+| [Lazy, sparse and conjugate tensors failed each round](bug-tensors-without-plain-storage.md) | |
 | [Tests that passed by their seed](bug-tests-passed-by-their-seed.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |

@@ -34,7 +34,7 @@ test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with
 	$(call check-types,$(EXAMPLE_ENVIRONMENT))
 
 test-flower-versions: build .tools/python-flower-oldest/installed .tools/python-flower-newest/installed ## Test the adapter at both ends of Flower's version range
-	$(WITH_BINARIES) .tools/python-flower-oldest/bin/pytest -q python/tests/flower
+	$(WITH_BINARIES) .tools/python-flower-oldest/bin/pytest -q python/tests/flower python/tests/test_model.py
 	$(WITH_BINARIES) .tools/python-flower-newest/bin/pytest -q python/tests/flower
 
 test-pretrained: build $(EXAMPLE_ENVIRONMENT)/installed ## Train t5-small and distilgpt2 from Hugging Face (downloads 600 MB)

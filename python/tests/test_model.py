@@ -97,3 +97,15 @@ def test_header_may_start_with_whitespace() -> None:
     header = b' \n{"x": {"dtype": "U8", "shape": [1], "data_offsets": [0, 1]}}'
     content = len(header).to_bytes(8, "little") + header + b"\x07"
     assert_same_arrays(copy_to_arrays(parse_file(content)), safetensors.numpy.load(content))
+
+
+def test_file_without_an_order_is_read_in_natural_order(tmp_path: Path) -> None:
+    names = ["layer01", "layer1", "layer2", "layer10", "output"]
+    safetensors.numpy.save_file({name: np.ones(1) for name in names}, tmp_path / "model")
+    assert list(fedledger.load_arrays(tmp_path / "model")) == names
+
+
+def test_bfloat16_scalar_is_converted_in_both_directions() -> None:
+    model = {"scale": StoredTensor("BF16", np.array(0x4020, np.uint16))}
+    assert copy_to_arrays(model)["scale"].tolist() == 2.5
+    assert convert_trained_tensors({"scale": np.float32(2.5)}, model)["scale"].array.tolist() == 0x4020

@@ -4,6 +4,7 @@ The safetensors library has no BF16 for NumPy and no metadata for a file in memo
 """
 
 import json
+import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeAlias
 
@@ -53,7 +54,7 @@ def get_storage_type(dtype: str) -> str:
 
 
 def parse_file(content: bytes) -> dict[str, StoredTensor]:
-    """Return read-only views of the tensors in `content`, tied ones included, in the order of its metadata."""
+    """Return read-only views of the tensors in `content`, tied ones included, in the stated or else natural order."""
     data_offset = _PREFIX_SIZE + int.from_bytes(content[:_PREFIX_SIZE], "little")
     if data_offset > len(content) or not content[_PREFIX_SIZE:data_offset].lstrip().startswith(b"{"):
         raise ValueError("the file does not start with a complete safetensors header")
@@ -68,7 +69,13 @@ def parse_file(content: bytes) -> dict[str, StoredTensor]:
         tensors[name] = StoredTensor(entry["dtype"], array.reshape(entry["shape"]))
     ties = json.loads(metadata.get(TIED_KEY, "{}"))
     tensors |= {alias: tensors[source]._replace(tied_to=source) for alias, source in ties.items()}
-    return {name: tensors[name] for name in json.loads(metadata[ORDER_KEY])} if ORDER_KEY in metadata else tensors
+    order = json.loads(metadata[ORDER_KEY]) if ORDER_KEY in metadata else sorted(tensors, key=_get_natural_key)
+    return {name: tensors[name] for name in order}
+
+
+def _get_natural_key(name: str) -> tuple[str, str]:
+    """Return a sort key under which "layer2" precedes "layer10", as in the consortium's manifest."""
+    return re.sub("[0-9]+", lambda digits: digits[0].zfill(20), name), name
 
 
 def encode_file(tensors: Mapping[str, StoredTensor], metadata: Mapping[str, str]) -> list[memoryview]:

@@ -31,12 +31,15 @@ _FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
 # The significant bits of each 16-bit dtype, and the binary exponent of its smallest positive value.
 _HALF_FORMATS = {"F16": (11, -24), "BF16": (8, -133)}
 _ROUNDING_CHUNK_LENGTH = 2**16
+# With a Python integer, NumPy 1 would promote a scalar to int64.
+_BF16_SHIFT = np.uint32(16)
 _DTYPES_BY_NAME = {name: dtype for dtype, name in TORCH_DTYPES.items()}
 
 
 def save_model(tensors: Tensors, path: str | os.PathLike[str]) -> None:
     """Write a first model with its order and ties. Tensors that share memory are tied; a list is named 0, 1, ..."""
     named = tensors if isinstance(tensors, Mapping) else {str(index): value for index, value in enumerate(tensors)}
+    named = {name: _materialize_tensor(value) if _is_torch_tensor(value) else value for name, value in named.items()}
     stored = {name: _store_tensor(name, value) for name, value in named.items()}
     sources: dict[object, str] = {}
     ties = {}
@@ -98,9 +101,14 @@ def _is_torch_tensor(value: object) -> bool:
     return "torch" in sys.modules and isinstance(value, sys.modules["torch"].Tensor)
 
 
+def _materialize_tensor(tensor: "torch.Tensor") -> "torch.Tensor":
+    """Return `tensor` with all values in its memory. Only a sparse tensor or a conjugate or negative view is copied."""
+    return tensor.detach().to_dense().resolve_conj().resolve_neg()
+
+
 def _store_tensor(name: str, value: Any) -> StoredTensor:
     is_torch = _is_torch_tensor(value)
-    value = value.detach().cpu() if is_torch else np.asarray(value)
+    value = _materialize_tensor(value).cpu() if is_torch else np.asarray(value)
     type_name = str(value.dtype).removeprefix("torch.") if is_torch else value.dtype.name
     dtype = _DTYPES_BY_NAME.get(type_name, "")
     if dtype not in (TORCH_DTYPES if is_torch else NUMPY_DTYPES):
@@ -123,7 +131,7 @@ def _convert_dtype(tensor: StoredTensor, dtype: str, seed: np.random.SeedSequenc
             values = _round_randomly(values, dtype, np.random.default_rng(seed))
         if dtype == "BF16":
             bits = values.view(np.uint32)
-            bits >>= 16
+            bits >>= _BF16_SHIFT
             return StoredTensor(dtype, bits.astype(np.uint16))
         return StoredTensor(dtype, values.astype(NUMPY_DTYPES[dtype]))
 
@@ -132,7 +140,7 @@ def _widen_tensor(tensor: StoredTensor) -> Array:
     if tensor.dtype != "BF16":
         return tensor.array
     bits = tensor.array.astype(np.uint32)
-    bits <<= 16
+    bits <<= _BF16_SHIFT
     return bits.view(np.float32)
 
 

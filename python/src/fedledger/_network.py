@@ -22,7 +22,7 @@ class NetworkMatch(NamedTuple):
 def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module") -> NetworkMatch:
     """Compare `model` with `network`. Any other missing tensor is left for `load_state_dict` to report."""
     own = network.state_dict()
-    storages = {name: (tensor.device, tensor.untyped_storage().data_ptr()) for name, tensor in own.items()}
+    storages = {name: _identify_storage(tensor) for name, tensor in own.items()}
     sources = {name for name in own if name in model and model[name].tied_to is None}
     loaded_storages = {storages[name] for name in sources}
     # Loading a view into itself changes nothing, whatever its shape and the order of loading.
@@ -36,4 +36,15 @@ def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module")
             "unchanged; `--tensor PATTERN=kept` saves their upload",
             stacklevel=3,
         )
-    return NetworkMatch(copy_to_state_dict(loaded) | views, frozenset(views), unused)
+    state_dict = copy_to_state_dict(loaded)
+    state_dict |= {name: state_dict[name].to_sparse(own[name].sparse_dim()) for name in loaded if own[name].is_sparse}
+    return NetworkMatch(state_dict | views, frozenset(views), unused)
+
+
+def _identify_storage(tensor: "torch.Tensor") -> object:
+    """Return a key that tensors with the same storage share. A lazy or sparse tensor has no storage."""
+    import torch
+
+    if torch.nn.parameter.is_lazy(tensor) or tensor.layout != torch.strided:
+        return id(tensor)
+    return tensor.device, tensor.untyped_storage().data_ptr()

@@ -124,3 +124,28 @@ def test_invalid_flower_client_is_named(tmp_path: Path) -> None:
     client_without_fit: Any = type("ClientWithoutFit", (NumPyClient,), {})()
     with pytest.raises(RuntimeError, match="does not implement `fit`"):
         Adapter(client_without_fit).run_task(create_task(tmp_path / "model", tmp_path / "trained"))
+
+
+def test_lazy_network_loads_the_model(tmp_path: Path) -> None:
+    expected = torch.nn.Linear(3, 2).state_dict()
+    fedledger.save_model(expected, tmp_path / "model")
+    network = torch.nn.LazyLinear(2)
+    network.load_state_dict(create_task(tmp_path / "model", tmp_path / "trained").get_state_dict(network))
+    torch.testing.assert_close(network.state_dict(), expected, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("tensor", [torch.eye(3).to_sparse(), torch.tensor([1 + 2j]).conj()])
+def test_sparse_and_conjugate_buffers_survive_a_task(tensor: torch.Tensor, tmp_path: Path) -> None:
+    fedledger.save_model({"buffer": tensor}, tmp_path / "model")
+    network = torch.nn.Module()
+    network.register_buffer("buffer", torch.zeros_like(tensor).conj())
+    task = create_task(tmp_path / "model", tmp_path / "trained")
+    network.load_state_dict(task.get_state_dict(network))
+    task.send(network.state_dict(), sample_count=1)
+    assert torch.equal(safetensors.torch.load_file(tmp_path / "trained")["buffer"], tensor.to_dense())
+
+
+def test_conjugate_view_is_not_tied_to_its_source(tmp_path: Path) -> None:
+    source = torch.tensor([1 + 2j])
+    fedledger.save_model({"source": source, "conjugate": source.conj()}, tmp_path / "model")
+    assert fedledger.load_arrays(tmp_path / "model")["conjugate"].tolist() == [1 - 2j]
