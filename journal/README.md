@@ -373,6 +373,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
 | [The default server momentum amplified the noise](bug-server-momentum-amplifies-noise.md) | |
+| [Small tensors showed rare codes under adaptive weight decay](bug-small-tensors-show-rare-codes.md) | |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
@@ -413,6 +414,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After the upgrade, audits needed the archived segments](bug-upgrade-needs-archived-segments.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
+| [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`validator verify` read only the last `--backup`](bug-verify-ignores-repeated-flag.md) | |

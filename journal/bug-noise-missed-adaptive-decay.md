@@ -38,5 +38,5 @@ Its check of the noise's norm assumes independent elements, but up to 530,000 no
 
 **Cost.** These models stay within 1 point of plain averaging. A regression on unscaled features [can be ruined](bug-noise-ruins-raw-regressions.md).
 
-**Open.** [Small tensors are exempt](bug-noise-ruins-continued-training.md) from the first two rules. A vector with a few dozen absent codes gives too little evidence (`TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderAdam`, expected to fail).
+**Open.** Small tensors and vectors with few absent codes [have their own entry](bug-small-tensors-show-rare-codes.md).
 If Adam keeps its state and takes only 4 steps in a round, the weights fall too slowly, and models five rounds apart show the codes.

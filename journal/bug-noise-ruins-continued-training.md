@@ -22,8 +22,7 @@ The history stays for larger tensors: without it, a classifier of 10 × 120 lose
 
 **Tests.** `TestSmallDenseModelInRawUnitsConvergesFromTheGlobalModel` failed before. Tests of the two rules whose tensors are now exempt also run on a larger one.
 
-**Cost.** An exempt tensor shows rare codes again. Under that optimizer, a regression on 150 codes gives 0 to 2 errors of 8, for 0 to 4 in 275925f.
-A layer of 4 × 120 gives 0 to 2, for 6 to 8 in 275925f, so that leak is new. That release ruined the dense matrices above instead.
-`TestSmallTensorDoesNotShowRareCodesUnderAdam` and `TestSmallLayerAfterANormalizationDoesNotShowRareCodes` expect such failures.
+**Cost.** An exempt tensor [showed rare codes again](bug-small-tensors-show-rare-codes.md), which stricter evidence has since mostly fixed.
 
 **Open.** Larger dense models in raw units still diverge (`TestLargeDenseModelInRawUnitsConvergesFromTheGlobalModel`, expected to fail).
+Requiring that evidence in every tensor fixed the first shape of that test, and two of the open cases with a history. But it showed rare codes under Adam with L1 (2 errors of 8) and in centered XᵀX (1 of 8), so it was dropped.

@@ -12,10 +12,10 @@ Partly open. **Found by** a model's trial on real processes.
 **Fixed part.** [Whitened noise](bug-noise-ignored-correlations.md) only scales a difference of low rank, and gave the patient's values within 1 to 3%. A matrix whose rank off the diagonal
 is one is no longer whitened, whatever its ridge. `TestSecondMomentsOfALonePatientGetIndependentNoise` failed before. That [costs accuracy](bug-small-classes-lost-whitening.md).
 A model with one factor, sent as a full matrix, gets independent noise too.
-So does XᵀX of an intercept and four independent uncentered vital signs. On real processes, its whitened error is 17 to 2,700, for at most 8 before this rule and 370 to 750 in 275925f
-(`TestSecondMomentsOfUncenteredVitalSignsAreNotTakenForALonePatient`, expected to fail). No fix was tried.
+So did [XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md).
 
-**Failed attempt.** Absent centered codes form a block of rank one. Giving such a matrix the ordinary noise still showed codes with unequal rates without an error.
+**Failed attempts.** Absent centered codes form a block of rank one. Giving such a matrix the ordinary noise still showed codes with unequal rates without an error.
+Taking a diagonal element for inactive if the rest of its row is inactive hid raw codes under a site's ridge, with 97 to 100% errors for 3 to 53%. But every such ridge regression then lost 18 to 23 points, for 2 to 9.
 
 ## The floor makes XᵀX indefinite
 

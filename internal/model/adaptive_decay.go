@@ -33,9 +33,7 @@ type weightSample struct{ global, trained float64 }
 // weights show no adaptive decay. It ignores those that the rule already takes for inactive.
 func (rule *inactivityRule) findOscillationLimit(trainedValues, differences []float64) float64 {
 	var samplesBySign [2][]weightSample
-	magnitudeSum := 0.0
 	for index, difference := range differences {
-		magnitudeSum += math.Abs(difference)
 		sample := weightSample{global: trainedValues[index] - difference, trained: trainedValues[index]}
 		if sample.global != 0 && !rule.isInactive(difference, sample.trained) {
 			// Each sign needs evidence, because raw means that fall from a random start mostly end with one.
@@ -43,12 +41,20 @@ func (rule *inactivityRule) findOscillationLimit(trainedValues, differences []fl
 			samplesBySign[signBit] = append(samplesBySign[signBit], sample)
 		}
 	}
-	limit := oscillationShare * sumFloatSquares(differences) / magnitudeSum
+	limit := computeOscillationLimit(differences)
 	if hasFallingWeights(samplesBySign[0]) && hasFallingWeights(samplesBySign[1]) ||
 		hasMirroredWeights(slices.Concat(samplesBySign[:]...), limit) {
 		return limit
 	}
 	return 0
+}
+
+func computeOscillationLimit(differences []float64) float64 {
+	magnitudeSum := 0.0
+	for _, difference := range differences {
+		magnitudeSum += math.Abs(difference)
+	}
+	return oscillationShare * sumFloatSquares(differences) / magnitudeSum
 }
 
 func computeMinAdaptiveDecayScore(sampleCount int) int {

@@ -113,25 +113,30 @@ func TestSmallTensorDoesNotShowRareCodesUnderAdam(t *testing.T) {
 		}
 		return nil
 	}
-	for _, shape := range [][2]int{{1, 257}, {4, 129}, {9, 128}} {
+	for _, shape := range [][2]int{{1, 257}, {4, 129}, {9, 128}, {1, 256}, {8, 128}} {
 		if err := checkErrorCount(shape); err != nil {
 			t.Error(err)
 		}
 	}
-	for _, shape := range [][2]int{{1, 256}, {8, 128}} {
-		knownissue.ExpectFailure(t, "a small tensor is exempt from the rule for adaptive decay",
-			func() error { return checkErrorCount(shape) })
+}
+
+func TestSmallLayerDoesNotShowRareCodesUnderOtherAdaptiveOptimizers(t *testing.T) {
+	for name, training := range map[string]codeLayerTraining{
+		"Adam with state": {computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4, isStateKept: true},
+		"RMSprop":         {computeStep: (*optimizerState).computeRMSpropStep, weightDecay: 1e-4},
+		"Adagrad":         {computeStep: (*optimizerState).computeAdagradStep, weightDecay: 1e-4},
+	} {
+		if errorCount := training.countRareCodeErrorsInShape(8, 120, 30); errorCount < 4 {
+			t.Errorf("%s: errorCount=%g, expected at least 4", name, errorCount)
+		}
 	}
 }
 
 func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderAdam(t *testing.T) {
-	knownissue.ExpectFailure(t, "a few decayed coefficients pass for those of raw features", func() error {
-		training := codeLayerTraining{computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4}
-		if errorCount := training.countRareCodeErrorsInShape(1, 324, 300); errorCount < 2 {
-			return fmt.Errorf("errorCount=%g, expected at least 2", errorCount)
-		}
-		return nil
-	})
+	training := codeLayerTraining{computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4}
+	if errorCount := training.countRareCodeErrorsInShape(1, 324, 300); errorCount < 2 {
+		t.Errorf("errorCount=%g, expected at least 2", errorCount)
+	}
 }
 
 func TestRegressionWithFewAbsentCodesDoesNotShowRareCodesUnderRMSpropOrAdagrad(t *testing.T) {

@@ -23,8 +23,9 @@ const (
 )
 
 type storedWeight struct {
-	global, trained float32
-	wasRepeated     bool
+	global, trained   float32
+	wasRepeated       bool
+	exemptUpdateCount uint8
 }
 
 // History holds, in memory only, those tensors of a workstation's previous update that have ever shown adaptive decay,
@@ -76,6 +77,9 @@ func (history *History) storeTrainedValues(tensors []tensorUpdate) {
 				global: float32(sample.global), trained: float32(value),
 				wasRepeated: tensor.previousValues != nil && sample.isRepeated(tensor.previousValues[position]),
 			}
+		}
+		for position, count := range tensor.exemptUpdateCounts {
+			values[position].exemptUpdateCount = count
 		}
 		valuesByName[tensor.Name] = values
 		remainingCount -= len(values)
@@ -149,6 +153,9 @@ func (tensor *tensorUpdate) hasFittedFalls(trainedValues, differences []float64)
 
 // isFittedAmongDecayed reports whether data has determined the element at index of a tensor with adaptive decay.
 func (tensor *tensorUpdate) isFittedAmongDecayed(index int, difference, trained float64) bool {
-	return tensor.inactivity.oscillationLimit > 0 && tensor.previousValues != nil &&
+	if tensor.inactivity.oscillationLimit == 0 {
+		return false
+	}
+	return tensor.exemptUpdateCounts != nil && tensor.exemptUpdateCounts[index] > 0 || tensor.previousValues != nil &&
 		weightSample{global: trained - difference, trained: trained}.isRepeated(tensor.previousValues[index])
 }

@@ -45,7 +45,7 @@ type inactivityRule struct {
 	// shrinkage is the amount by which an L1 penalty has moved values toward zero, or 0. An elastic net adds
 	// shrinkageSlope times their magnitude.
 	shrinkage, shrinkageSlope float64
-	// oscillationLimit is the result of findOscillationLimit. If it is positive, only a weight that grows by more is
+	// oscillationLimit is set under adaptive decay. If it is positive, only a weight that grows by more is
 	// active, because any other may have followed the penalty alone.
 	oscillationLimit float64
 	// mayHaveStaticLines enables markStaticLines.
@@ -134,8 +134,8 @@ func (tensor *tensorUpdate) getSampledIndex(sampleIndex int) int {
 	return int(uint64(sampleIndex) * decaySampleStride % uint64(tensor.CountElements()))
 }
 
-// hasDenseModelShape reports whether the tensor is exempt from the rules for adaptive decay and static lines, which
-// also match dense parameters in raw units (journal/bug-noise-ruins-continued-training.md).
+// hasDenseModelShape reports whether the tensor needs a penalty curve for the rule for adaptive decay, which alone
+// also matches dense parameters in raw units (journal/bug-noise-ruins-continued-training.md).
 func (tensor *tensorUpdate) hasDenseModelShape() bool {
 	count := tensor.CountElements()
 	return count <= maxDenseVectorLength ||
@@ -189,11 +189,15 @@ func (tensor *tensorUpdate) inferInactivityRule() inactivityRule {
 		rule.meanSquaredDifference = tensor.squaredNorm / float64(count)
 	}
 	rule.fitShrinkage(magnitudes, falls)
-	if tensor.hasDenseModelShape() {
-		return rule
-	}
-	rule.mayHaveStaticLines = rule.weightScale > 0 && !tensor.startsWithSymmetricMatrix()
-	if rule.mayHaveBackground && !tensor.hasFittedFalls(trainedValues, differences) {
+	isSmall := tensor.hasDenseModelShape()
+	rule.mayHaveStaticLines = !isSmall && rule.weightScale > 0 && !tensor.startsWithSymmetricMatrix()
+	switch {
+	case !rule.mayHaveBackground:
+	case count <= maxDenseElementCount && tensor.findPenaltyCurve():
+		rule.oscillationLimit = computeOscillationLimit(differences)
+	case isSmall && tensor.previousValues == nil:
+		// A history would stand for an earlier curve, which an optimizer that keeps its state shows only once.
+	case !tensor.hasFittedFalls(trainedValues, differences):
 		rule.oscillationLimit = rule.findOscillationLimit(trainedValues, differences)
 	}
 	return rule

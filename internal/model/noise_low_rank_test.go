@@ -48,7 +48,7 @@ func TestSecondMomentsOfUncenteredVitalSignsAreNotTakenForALonePatient(t *testin
 		for index, deviation := range deviations {
 			moments.getRow(index)[index] += deviation * deviation
 		}
-		if moments.hasLowRankOffDiagonal() {
+		if moments.hasLowRankOffDiagonal() && !moments.hasSampleCovariances() {
 			return fmt.Errorf("means=%v: hasLowRank=true, expected false", means)
 		}
 		return nil

@@ -87,14 +87,19 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 			}
 		}
 		factor, isPositiveDefinite := covariance.computeCholeskyFactor()
-		if !isPositiveDefinite || covariance.hasLowRankOffDiagonal() {
+		if !isPositiveDefinite || covariance.hasLowRankOffDiagonal() && !covariance.hasSampleCovariances() {
 			return nil
 		}
+		maxSpreads := covariance.computeMaxSpreads(factor, difference)
 		factor.solveRows(difference.values)
 		difference = difference.transpose()
 		factor.solveRows(difference.values)
 		spreadSum := sumFloatSquares(difference.values)
 		variances := squareMatrix{order, computeWhitenedVariances(difference.values, spreadSum, noiseRatio)}
+		for index, value := range difference.values {
+			maxVariance := noiseRatio * noiseRatio * (float64(value*value) + maxSpreads[index])
+			variances.values[index] = min(variances.values[index], maxVariance)
+		}
 		if !isFinite(sumValues(variances.values)) {
 			return nil
 		}

@@ -35,6 +35,8 @@ type tensorUpdate struct {
 	inactivity          inactivityRule
 	// previousValues holds the elements of the workstation's previous update, or is nil.
 	previousValues []storedWeight
+	// exemptUpdateCounts is nil, or positive for each weight that findPenaltyCurve has recently found off the curve.
+	exemptUpdateCounts []uint8
 	// floor is the deviation of the noise on an inactive element, at a noise ratio of 1.
 	floor float64
 	// unknownUnitFloor limits it where no active element gives the unit, and reflectedFloor where it causes a bias.
