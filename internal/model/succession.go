@@ -3,7 +3,7 @@ package model
 import "fmt"
 
 // listInheritedRules returns, by source name, the rule that each float tensor has in previous, which may be nil. The
-// rule of any other dtype was not a choice, so it does not carry over.
+// rule of any other dtype was not a choice, so it does not carry over. A new source takes the rule of its first alias.
 func (manifest *Manifest) listInheritedRules(previous *Manifest) map[string]Rule {
 	rules := map[string]Rule{}
 	if previous == nil {
@@ -12,8 +12,11 @@ func (manifest *Manifest) listInheritedRules(previous *Manifest) map[string]Rule
 	indexes := previous.indexByName()
 	for _, spec := range manifest.Tensors {
 		index, isFound := indexes[spec.Name]
-		if isFound && spec.TiedTo == "" && spec.DType.IsFloat() && previous.Tensors[index].DType.IsFloat() {
-			rules[spec.Name] = previous.Tensors[index].Rule
+		if !isFound || !spec.DType.IsFloat() || !previous.Tensors[index].DType.IsFloat() {
+			continue
+		}
+		if _, hasRule := rules[spec.getSourceName()]; spec.TiedTo == "" || !hasRule {
+			rules[spec.getSourceName()] = previous.Tensors[index].Rule
 		}
 	}
 	return rules

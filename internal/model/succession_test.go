@@ -48,3 +48,21 @@ func TestRulesCarryOverAndDifferencesAreListed(t *testing.T) {
 		t.Errorf("differences of a reordered manifest are %q, expected only the order", actual)
 	}
 }
+
+func TestRuleCarriesOverToTheNewSourceOfATensor(t *testing.T) {
+	previous := requireValue(InferManifest(encodeScalarModel("other", "shared"), InferOptions{
+		Overrides: []Override{{Pattern: "shared", Rule: Kept}},
+	}))
+	for source, expected := range map[string]Rule{"head": Kept, "other": Averaged} {
+		file := safetensors.File{
+			Tensors:  []safetensors.Tensor{{Name: source, DType: safetensors.F32, Shape: []int{1}, Data: make([]byte, 4)}},
+			Metadata: map[string]string{TiedKey: `{"shared": "` + source + `"}`},
+		}
+		next := requireValue(InferManifest(requireValue(safetensors.Encode(&file)), InferOptions{Previous: previous}))
+		for _, spec := range next.Tensors {
+			if spec.Rule != expected {
+				t.Errorf("with source %q, %q is %s, expected %s", source, spec.Name, spec.Rule, expected)
+			}
+		}
+	}
+}
