@@ -177,7 +177,7 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 		}
 	} else {
 		roles.timer.UpdateDeadline(true)
-		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss)
+		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss, roles.aggregator.HasEnoughAnnouncedSums)
 	}
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {

@@ -137,9 +137,9 @@ func (state *State) agreeOnTime(kind protocol.PayloadKind) bool {
 	return true
 }
 
-// HasFailureNotice reports whether any validator has asked to end the round as failed.
-func (state *State) HasFailureNotice() bool {
-	return len(state.noticeTimes[protocol.PayloadFailureNotice]) > 0
+// CountFailureNotices returns the number of validators whose failure notice is ordered in the current phase.
+func (state *State) CountFailureNotices() int {
+	return len(state.noticeTimes[protocol.PayloadFailureNotice])
 }
 
 // HasFailureNoticeOf reports whether a failure notice of author is ordered in the current phase.

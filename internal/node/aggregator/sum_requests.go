@@ -89,16 +89,21 @@ func (aggregator *Aggregator) getPredecessor(distance int) int {
 	return (int(aggregator.Self) + validatorCount - distance) % validatorCount
 }
 
-// updateAnnouncedTime reports whether the regular senders that have not announced a sum count as missing.
-func (aggregator *Aggregator) updateAnnouncedTime() (isDue bool) {
-	collector := &aggregator.decoding
+// HasEnoughAnnouncedSums reports whether k+f validators have announced a sum of all batches, as the decoding requires.
+func (aggregator *Aggregator) HasEnoughAnnouncedSums() bool {
 	announcedCount := 0
-	for index := range collector.announcements {
+	for index := range aggregator.decoding.announcements {
 		if aggregator.hasAnnounced(index) {
 			announcedCount++
 		}
 	}
-	if announcedCount < 2*aggregator.State.Layout.RowCount-1 {
+	return announcedCount >= 2*aggregator.State.Layout.RowCount-1
+}
+
+// updateAnnouncedTime reports whether the regular senders that have not announced a sum count as missing.
+func (aggregator *Aggregator) updateAnnouncedTime() (isDue bool) {
+	collector := &aggregator.decoding
+	if !aggregator.HasEnoughAnnouncedSums() {
 		collector.unannouncedAt = aggregator.Host.Now()
 		return false
 	}

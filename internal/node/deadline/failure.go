@@ -19,6 +19,9 @@ const (
 	// which lasts for 8 updates on a slow link. Counting these for all n validators leaves a factor of 3.
 	recoveryTimeoutPerValidator = 30 * time.Second
 	updateCountPerValidator     = 8
+	// extensionTimeoutCount further timeouts apply while the shard sums appear to be in transit. The extension must end,
+	// because faulty validators can announce sums that they never send.
+	extensionTimeoutCount = 3
 )
 
 // computeRecoveryTimeout depends only on the replicated state, so all validators use the same timeout.
@@ -59,13 +62,26 @@ func (stall *ledgerStall) update(ledger Ledger, now time.Time, elapsed time.Dura
 //
 // One notice suffices as a reason, because only one honest validator may have the evidence. A validator that has voted
 // for a result joins too, because faulty validators can let some honest ones finish and fewer than a quorum.
-func (timer *Timer) UpdateFailureNotice(hasEvidenceOfLoss func() bool) {
+func (timer *Timer) UpdateFailureNotice(hasEvidenceOfLoss, hasEnoughAnnouncedSums func() bool) {
 	if !timer.IsDue() || timer.submittedKind != 0 {
 		return
 	}
-	if hasEvidenceOfLoss() || timer.state.HasFailureNotice() || timer.state.Governance.IsPauseApproved() {
+	if hasEvidenceOfLoss() || timer.shouldJoinFailureNotices(hasEnoughAnnouncedSums) ||
+		timer.state.Governance.IsPauseApproved() {
 		timer.submitNotice(protocol.PayloadFailureNotice)
 	}
+}
+
+// shouldJoinFailureNotices reports whether the ordered notices are a reason for an own one. At most f of them are
+// within the fault limit, so with enough announced sums the round probably waits only for slow links.
+func (timer *Timer) shouldJoinFailureNotices(hasEnoughAnnouncedSums func() bool) bool {
+	state := timer.state
+	noticeCount := state.CountFailureNotices()
+	if noticeCount == 0 {
+		return false
+	}
+	return noticeCount >= state.Committee.GetThreshold() || !hasEnoughAnnouncedSums() ||
+		timer.getUsedGrace(timer.host.Now()) >= extensionTimeoutCount*computeRecoveryTimeout(state)
 }
 
 // SubmitLossNotice states, once, that the round, which is in PhaseSubmit, may have closed before a loss of data.

@@ -2,6 +2,7 @@ package deadline_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,10 +72,12 @@ func TestRoundFailsAfterTooManyLostShares(t *testing.T) {
 }
 
 // startSlowRecovery returns a cluster in which no shard sum arrives until Intercept is reset.
-func startSlowRecovery(t *testing.T) *nodetest.Cluster {
+// Nor does a message of droppedKinds.
+func startSlowRecovery(t *testing.T, droppedKinds ...wire.Kind) *nodetest.Cluster {
 	cluster := startSubmitPhase(t)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		envelope.IsDropped = envelope.Message.Kind == wire.KindShardSum
+		kind := envelope.Message.Kind
+		envelope.IsDropped = kind == wire.KindShardSum || slices.Contains(droppedKinds, kind)
 	}
 	cluster.Upload(cluster.Workstations...)
 	waitForPhase(cluster, protocol.PhaseRecovery)
@@ -128,8 +131,38 @@ func TestSlowLinksAndOneFailureNoticeDoNotFailARound(t *testing.T) {
 	cluster.Validators[faultyIndex].BroadcastPayload(1, protocol.PayloadFailureNotice, protocol.Notice{})
 	cluster.RunFor(failureTime)
 	cluster.Intercept = nil
+	cluster.RequirePublished(cluster.Workstations...)
+}
+
+// runSlowRecoveryWithNotices withholds all sums for duration, after the validators with authorIndexes sent a notice.
+func runSlowRecoveryWithNotices(t *testing.T, duration time.Duration, authorIndexes ...int) *nodetest.Cluster {
+	cluster := startSlowRecovery(t)
+	for _, index := range authorIndexes {
+		cluster.Validators[index].BroadcastPayload(1, protocol.PayloadFailureNotice, protocol.Notice{})
+	}
+	cluster.RunFor(duration)
+	cluster.Intercept = nil
+	return cluster
+}
+
+func TestAnnouncedSumsGetFourTimeouts(t *testing.T) {
+	t.Parallel()
+	cluster := runSlowRecoveryWithNotices(t, 47*time.Minute, faultyIndex)
+	cluster.RequirePublished(cluster.Workstations...)
+}
+
+func TestNoticesBeyondTheFaultLimitEndTheExtendedTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := runSlowRecoveryWithNotices(t, failureTime, 2, faultyIndex)
+	requireFailedRound(t, cluster, len(cluster.Workstations))
+}
+
+// Announced sums that never arrive must not stall the ledger, so the expected failure also requires the round's end.
+func TestOneFailureNoticeDoesNotFailARoundAfterFourTimeouts(t *testing.T) {
+	t.Parallel()
+	cluster := runSlowRecoveryWithNotices(t, 4*failureTime, faultyIndex)
 	result := cluster.WaitForResult(cluster.Workstations[0])
-	knownissue.ExpectFailure(t, "one notice fails a recovery that is slower than its timeout", func() error {
+	knownissue.ExpectFailure(t, "one notice fails a recovery that is slower than four timeouts", func() error {
 		if result.Outcome != auditlog.OutcomePublished {
 			return fmt.Errorf("the outcome is %s, expected %s", result.Outcome, auditlog.OutcomePublished)
 		}
@@ -147,7 +180,11 @@ func TestApprovedPauseEndsAnOverdueRecovery(t *testing.T) {
 
 func TestFaultyValidatorCannotFailARoundBeforeTheTimeout(t *testing.T) {
 	t.Parallel()
-	cluster := startSlowRecovery(t)
+	requireNoFailureBeforeTheTimeout(startSlowRecovery(t))
+	requireNoFailureBeforeTheTimeout(startSlowRecovery(t, wire.KindShardSumDigest))
+}
+
+func requireNoFailureBeforeTheTimeout(cluster *nodetest.Cluster) {
 	dropShardSums := cluster.Intercept
 	falsifyHeartbeats(cluster, func(status *peers.Status) {
 		status.IsDue = true
@@ -170,7 +207,11 @@ func TestFaultyValidatorCannotFailARoundBeforeTheTimeout(t *testing.T) {
 // Heartbeats show a connected quorum, but nothing is finalized. A liar's notice gives every validator a reason.
 func TestRecoveryTimerPausesWhileTheLedgerIsStalled(t *testing.T) {
 	t.Parallel()
-	cluster := startSlowRecovery(t)
+	requireNoFailureInAStall(t, startSlowRecovery(t))
+	requireNoFailureInAStall(t, startSlowRecovery(t, wire.KindShardSumDigest))
+}
+
+func requireNoFailureInAStall(t *testing.T, cluster *nodetest.Cluster) {
 	faulty := cluster.Validators[faultyIndex]
 	faulty.BroadcastPayload(1, protocol.PayloadFailureNotice, protocol.Notice{})
 	cluster.RunFor(time.Second)
