@@ -65,7 +65,7 @@ func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
 		return errors.Join(errors.New("the validator has not repeated its refusal"), err)
 	}
 	err = client.trust.VerifyAbsence(submission.AbsenceClaim{
-		Round: round, Key: client.key.GetPublicKey(), Hospital: client.hospital,
+		Round: round, Key: client.key.GetPublicKey(),
 		Opening: refusal.Proof, Result: resultResponse,
 		FetchEntries: func(start, end int64) ([][]byte, error) {
 			response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetEntries, Start: start, End: end})

@@ -11,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -20,10 +19,7 @@ func TestCreditAtAFormerHospitalIsFetchedAgain(t *testing.T) {
 }
 
 func TestCreditAtAFormerHospitalIsFetchedAfterNineReplacements(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		knownissue.ExpectFailure(t, "a key that has moved to another hospital gets late for an earned round",
-			func() error { return checkCreditAtAFormerHospital(t, 9) })
-	})
+	runInVirtualTime(t, func(t *testing.T) { requireNoError(t, checkCreditAtAFormerHospital(t, 9)) })
 }
 
 // checkCreditAtAFormerHospital replaces the key of a credited name replacementCount times, enrolls the first key at

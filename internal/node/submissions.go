@@ -34,26 +34,19 @@ func (session *Session) advanceSubmission() {
 func (session *Session) answerFromEndedRound(name string) {
 	node := session.node
 	request := session.pending
-	names := append([]string{name}, listFormerNames(node.state.Membership.Workstations, session.key, name)...)
-	hospitals := node.listReplacingHospitals(session.key)
-	ledger := node.state.Domain.Ledger
+	search := newContributionSearch(node.state.Snapshot, session.key, name, request.Round)
 	session.respondFromEndedRound(func(
 		start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string,
 	) *protocol.Response {
-		offset := -1
-		if len(names) > 1 || len(hospitals) > 0 {
-			offset = findSignedContribution(entries, append(names, hospitals...), session.key, ledger)
-		}
-		if offset < 0 {
-			offset = auditlog.FindContribution(entries, name)
-		}
+		offset := search.findOffset(entries)
+		response := gateway.RefuseAfterResult(result)
 		if offset >= 0 && request.Operation != protocol.SubmitCheckIn {
-			return node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
-		}
-		if request.Operation == protocol.GetReceipt {
+			response = node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
+		} else if request.Operation == protocol.GetReceipt {
 			// The round's first entry lets the workstation verify the refusal without another validator.
-			return node.addProof(*gateway.RefuseAfterResult(result), start, checkpoint)
+			response = node.addProof(*response, start, checkpoint)
 		}
-		return gateway.RefuseAfterResult(result)
+		response.ScannedBytes = scannedBytesPerSignature * search.signatureCount
+		return response
 	})
 }

@@ -173,6 +173,9 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 		Model:      state.Result.ModelDigest,
 		UnixMillis: state.UnixMillis,
 	}
+	if !state.Snapshot.IsProtocol3() {
+		next.FirstProtocol4Round = state.Snapshot.GetFirstProtocol4Round()
+	}
 	replacement := state.applyGovernance(next)
 	state.carryModel(next, replacement)
 	state.carryInvestigation(next)

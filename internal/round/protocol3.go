@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"errors"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -11,6 +12,11 @@ var errUpgradedFromProtocol3 = errors.New("the validators were upgraded from pro
 
 // IsProtocol3 selects the earlier form of each rule that protocol 4 has changed.
 func (snapshot *Snapshot) IsProtocol3() bool { return snapshot.Version == 3 }
+
+// GetFirstProtocol4Round returns the first round that protocol 4 opened or, before the upgrade, the current round.
+func (snapshot *Snapshot) GetFirstProtocol4Round() uint64 {
+	return cmp.Or(snapshot.FirstProtocol4Round, snapshot.Domain.Round)
+}
 
 // protocol3Round executes a round that protocol 3 opened, up to the first block with a payload of the current version.
 type protocol3Round struct{ state *State }

@@ -58,6 +58,8 @@ type Snapshot struct {
 	IsAfterFailure bool `cbor:",omitempty"`
 	// HasDeferredDeparture is set if the removal or replacement of a validator waits for the end of Investigation.
 	HasDeferredDeparture bool `cbor:",omitempty"`
+	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.
+	FirstProtocol4Round uint64 `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

@@ -12,9 +12,8 @@ import (
 
 // AbsenceClaim is one validator's evidence that an ended round has not credited a workstation.
 type AbsenceClaim struct {
-	Round    uint64
-	Key      identity.PublicKey
-	Hospital string
+	Round uint64
+	Key   identity.PublicKey
 	// Opening is the proof of the round_open entry, from the refusal of protocol.GetReceipt.
 	Opening *auditlog.Proof
 	// Result is the answer to protocol.GetResult.
@@ -55,7 +54,8 @@ func (trust *Trust) VerifyAbsence(claim AbsenceClaim) error {
 		}
 		for _, entry := range entries {
 			credit, err := auditlog.ParseEntry[auditlog.Contribution](entry, auditlog.TypeContribution)
-			if err == nil && credit.Hospital == claim.Hospital && isSignedBy(credit, domain, claim.Key) {
+			// The key may have been enrolled at any hospital in that round.
+			if err == nil && isSignedBy(credit, domain, claim.Key) {
 				return fmt.Errorf("entry %d credits the workstation in round %d", frontier.Size, claim.Round)
 			}
 			frontier.Append(entry)

@@ -34,6 +34,7 @@ type Ledger struct {
 	changed       chan struct{}
 	validatorKeys []*identity.PrivateKey
 	hospitals     []membership.Hospital
+	workstations  []membership.Workstation
 	committee     *identity.Committee
 	epochProofs   []auditlog.Proof
 	log           *logstore.Log
@@ -94,6 +95,7 @@ func New(hospitalCount, workstationCount, parameterCount int) *Ledger {
 		ledger.Genesis.Signatures[FormatHospital(index)] = charter.Sign(key)
 	}
 	ledger.hospitals, ledger.committee = members.Hospitals, charter.GetCommittee()
+	ledger.workstations = slices.Clone(members.Workstations)
 	ledger.appendEntry(auditlog.Genesis{
 		Header:  auditlog.Header{Type: auditlog.TypeGenesis},
 		Version: auditlog.EntryVersion,

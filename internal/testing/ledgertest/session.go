@@ -31,25 +31,33 @@ type Session struct {
 
 // OpenSession returns the session of the client with key.
 func (ledger *Ledger) OpenSession(key identity.PublicKey) *Session {
-	session := &Session{ledger: ledger, key: key}
-	workstations := ledger.Genesis.Membership.Workstations
-	if id := slices.IndexFunc(workstations, func(workstation membership.Workstation) bool {
-		return workstation.Key == key
-	}); id >= 0 {
-		session.enrollment = &protocol.Enrollment{
-			ID:             uint32(id),
-			Name:           workstations[id].Name,
-			Hospital:       workstations[id].Hospital,
-			MaxSampleCount: MaxSampleCount,
+	return &Session{ledger: ledger, key: key}
+}
+
+func (ledger *Ledger) findEnrollment(key identity.PublicKey) *protocol.Enrollment {
+	for id, enrolled := range ledger.workstations {
+		if enrolled.Key == key {
+			return &protocol.Enrollment{
+				ID: uint32(id), Name: enrolled.Name, Hospital: enrolled.Hospital,
+				MaxSampleCount: enrolled.MaxSampleCount,
+			}
 		}
 	}
-	return session
+	return nil
+}
+
+// EditWorkstation changes the enrollment with id at once.
+func (ledger *Ledger) EditWorkstation(id int, edit func(*membership.Workstation)) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	edit(&ledger.workstations[id])
 }
 
 // HandleRequest waits for the answer to request. It returns nil if ctx ends first.
 func (session *Session) HandleRequest(ctx context.Context, request *protocol.Request, body []byte) *protocol.Response {
 	for ledger := session.ledger; ; {
 		ledger.mutex.Lock()
+		session.enrollment = ledger.findEnrollment(session.key)
 		response, changed := session.answerRequest(request, body), ledger.changed
 		if response != nil {
 			response.Epochs = slices.Clone(ledger.epochProofs[max(request.KnownEpoch,

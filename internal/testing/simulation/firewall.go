@@ -44,7 +44,7 @@ func (workstation *workstation) settleRound(actor *actor, round uint64) {
 		return
 	}
 	requireNoError(workstation.trust.VerifyAbsence(submission.AbsenceClaim{
-		Round: round, Key: key, Hospital: workstation.home.name, Opening: answer.Proof, Result: result,
+		Round: round, Key: key, Opening: answer.Proof, Result: result,
 		FetchEntries: func(start, end int64) ([][]byte, error) {
 			request := protocol.Request{Operation: protocol.GetEntries, Start: start, End: end}
 			return workstation.requestWithFailover(actor, request).Entries, nil
