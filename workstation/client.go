@@ -193,7 +193,7 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 		if err := client.checkEnrollment(response.Enrollment); err != nil {
 			return nil, err
 		}
-		if err := client.confirmEnrollment(attempt.target, *response.Enrollment); err != nil {
+		if err := client.confirmEnrollment(attempt.target, &opening.Opening, *response.Enrollment); err != nil {
 			return nil, err
 		}
 		return client.enterRound(opening, response, attempt.isAtOwnGateway())

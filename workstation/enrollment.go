@@ -14,7 +14,9 @@ type enrollmentVotes struct {
 	mutex sync.Mutex
 	// confirmed starts as the enrollment in the genesis file, or else as nil.
 	confirmed *protocol.Enrollment
-	// isStated reports that confirmed is more recent than the genesis file.
+	// digest is that of the hospital's enrollments in the latest certified opening.
+	digest uint64
+	// isStated reports that validators have confirmed the enrollment since digest last changed.
 	isStated bool
 	// statements holds each hospital's latest statement since one was last accepted.
 	statements map[string]protocol.Enrollment
@@ -33,14 +35,17 @@ func newEnrollmentVotes(genesis *Genesis, key identity.PublicKey) *enrollmentVot
 
 // confirmEnrollment accepts a new enrollment from more hospitals than can be faulty, or from the own hospital. That
 // must repeat a changed ID, which it is asked to only if no other gateway is usable, as behind a firewall.
-func (client *Client) confirmEnrollment(source validator, stated protocol.Enrollment) error {
+func (client *Client) confirmEnrollment(
+	source validator, opening *protocol.Opening, stated protocol.Enrollment,
+) error {
 	votes := client.enrollmentVotes
 	votes.mutex.Lock()
 	defer votes.mutex.Unlock()
+	votes.updateDigest(opening.GetEnrollmentDigest(client.hospital))
 	isRepeated := votes.statements[source.Hospital] == stated
 	votes.statements[source.Hospital] = stated
 	// The genesis file may be outdated, so a hospital must repeat its enrollment after the others have been asked.
-	// The same holds for the confirmed enrollment once any hospital has stated another one.
+	// The same holds for the confirmed enrollment once any hospital has stated another one, or the digest has changed.
 	isUndisputed := votes.countVotes(stated) == len(votes.statements)
 	isCurrent := isRepeated || isUndisputed && (votes.isStated || client.trust.GetLatestRound() == 1)
 	switch {
@@ -58,6 +63,15 @@ func (client *Client) confirmEnrollment(source validator, stated protocol.Enroll
 	votes.isStated = true
 	clear(votes.statements)
 	return nil
+}
+
+// updateDigest discards all statements that came with another digest of the hospital's enrollments.
+func (votes *enrollmentVotes) updateDigest(digest uint64) {
+	if digest != votes.digest {
+		votes.digest = digest
+		votes.isStated = false
+		clear(votes.statements)
+	}
 }
 
 func (votes *enrollmentVotes) countVotes(enrollment protocol.Enrollment) (count int) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
@@ -55,13 +55,39 @@ func TestRemoteValidatorCannotHideAChangedEnrollment(t *testing.T) {
 }
 
 func TestFirstRemoteValidatorCannotHideAChangedEnrollment(t *testing.T) {
-	runSimulated(t, "position 0", func(t *testing.T) {
-		actual := changeEnrollmentInAnOutage(t, 0)
-		knownissue.ExpectFailure(t, "the first validator of a failover can hide a changed enrollment", func() error {
-			if actual != 7 {
-				return fmt.Errorf("GetMaxSampleCount=%d, expected 7", actual)
+	for liarCount := 1; liarCount <= 2; liarCount++ {
+		runSimulated(t, fmt.Sprint(liarCount, " liars"), func(t *testing.T) {
+			cluster := newCluster(t, 7, 1)
+			client := cluster.newClient(0, Config{})
+			requireValue(client.WaitForRound(t.Context(), 1))
+			cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.MaxSampleCount = 7 })
+			cluster.EndRound(auditlog.OutcomeAborted)
+			cluster.setBehavior(beDead, ledgertest.FormatHospital(0))
+			for _, gateway := range client.getTopology().ListRemoteGateways(2, client.hospital)[:liarCount] {
+				cluster.setBehavior(editOpening(func(response *protocol.Response) {
+					response.Enrollment.MaxSampleCount = ledgertest.MaxSampleCount
+				}), gateway.Hospital)
 			}
-			return nil
+			if actual := requireValue(client.WaitForRound(t.Context(), 2)).GetMaxSampleCount(); actual != 7 {
+				t.Errorf("GetMaxSampleCount=%d, expected 7", actual)
+			}
 		})
+	}
+}
+
+func TestOneRemoteValidatorConfirmsAnEnrollmentAfterAnotherHospitalsChange(t *testing.T) {
+	runSimulated(t, "one running validator", func(t *testing.T) {
+		cluster := newCluster(t, 7, 2)
+		client := cluster.newClient(0, Config{})
+		requireValue(client.WaitForRound(t.Context(), 1))
+		cluster.EditWorkstation(1, func(enrolled *membership.Workstation) { enrolled.MaxSampleCount = 7 })
+		cluster.EndRound(auditlog.OutcomeAborted)
+		cluster.setBehavior(beDead, cluster.listOrder()[:6]...)
+		statementCount := 0
+		cluster.setBehavior(editOpening(func(*protocol.Response) { statementCount++ }), cluster.listOrder()[6])
+		requireValue(client.WaitForRound(t.Context(), 2))
+		if statementCount != 1 {
+			t.Errorf("statementCount=%d, expected 1", statementCount)
+		}
 	})
 }

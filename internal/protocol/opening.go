@@ -24,6 +24,17 @@ type Opening struct {
 	AppliedRoundCount uint64                   `cbor:",omitempty"`
 	Configuration     membership.Configuration `cbor:",omitempty"`
 	Evaluation        EvaluationSummary        `cbor:",omitzero"`
+	// EnrollmentDigests is the result of membership.ComputeEnrollmentDigests. It is empty before protocol 4.
+	EnrollmentDigests []uint64 `cbor:",omitempty"`
+}
+
+// GetEnrollmentDigest returns the digest of the enrollments of hospital, or 0 if the opening has none.
+func (opening *Opening) GetEnrollmentDigest(hospital string) uint64 {
+	index := membership.FindHospital(opening.Hospitals, hospital)
+	if index < 0 || index >= len(opening.EnrollmentDigests) {
+		return 0
+	}
+	return opening.EnrollmentDigests[index]
 }
 
 // GetCommittee returns the validators of the round.

@@ -118,6 +118,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,
 	}
+	if snapshot.Version == SnapshotVersion {
+		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)
+	}
 	state = &State{
 		Context: &Context{
 			Snapshot:         snapshot,

@@ -155,6 +155,7 @@ func (ledger *Ledger) openRound(committee *identity.Committee) {
 		},
 		checkIns: map[uint32]*protocol.CheckIn{}, receiptIndexes: map[uint32]int64{}, updates: map[uint32][]uint32{},
 	}
+	round.opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(ledger.hospitals, ledger.workstations)
 	ledger.rounds = append(ledger.rounds, round)
 	round.openIndex = ledger.appendEntry(auditlog.RoundOpen{
 		Header: round.makeHeader(auditlog.TypeRoundOpen), Epoch: committee.Epoch,

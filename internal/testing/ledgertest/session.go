@@ -31,7 +31,9 @@ type Session struct {
 
 // OpenSession returns the session of the client with key.
 func (ledger *Ledger) OpenSession(key identity.PublicKey) *Session {
-	return &Session{ledger: ledger, key: key}
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	return &Session{ledger: ledger, key: key, enrollment: ledger.findEnrollment(key)}
 }
 
 func (ledger *Ledger) findEnrollment(key identity.PublicKey) *protocol.Enrollment {
