@@ -13,9 +13,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// scannedBytesPerSignature is the Response.ScannedBytes with the price of one signature check, about 50 µs.
-const scannedBytesPerSignature = 12_500
-
 // listFormerNames returns the names other than currentName whose latest key is key.
 func listFormerNames(workstations []membership.Workstation, key identity.PublicKey, currentName string) []string {
 	var names []string

@@ -1,13 +1,22 @@
 package node
 
 import (
+	"time"
+
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// memberActionLimits admits the largest action of a member, with 5 items for each enrollment. Only proposals, which a
+// member cannot make, need the item limit of a governance payload.
+var memberActionLimits = wire.Limits{
+	MaxBytes: protocol.MaxPayloadBodyBytes, MaxItemCount: 32 + 5*governance.MaxWorkstationsPerAction,
+}
 
 // findMember returns the member hospital whose own key is that of the session.
 func (session *Session) findMember() (hospital identity.HospitalIndex, isFound bool) {
@@ -31,7 +40,13 @@ func (session *Session) advanceMemberAction() {
 	}
 	if request.task == nil {
 		request.task = &operatorTask{nonce: *request.Digest, member: &hospital}
-		if outcome, isRefused := node.checkMemberAction(hospital, payload); isRefused {
+		itemCount, err := memberActionLimits.Check(payload.Body)
+		if err != nil {
+			session.refuse(protocol.RefusalInvalid, "the action is larger than any of a member: %v", err)
+			return
+		}
+		session.chargeWork(time.Duration(itemCount) * actionItemCost)
+		if outcome, isRefused := session.checkMemberAction(hospital, payload); isRefused {
 			session.respond(&protocol.Response{Outcome: &outcome})
 			return
 		}
@@ -50,12 +65,18 @@ func (session *Session) advanceMemberAction() {
 }
 
 // checkMemberAction refuses an action before it is ordered, where it would use up the member's quota.
-func (node *Node) checkMemberAction(
+func (session *Session) checkMemberAction(
 	hospital identity.HospitalIndex, payload *protocol.Payload,
 ) (outcome governance.Outcome, isRefused bool) {
-	submission, err := wire.DecodeWithin[governance.Submission](payload.Body, payload.Kind.GetBodyLimits())
+	node := session.node
+	submission, err := wire.DecodeWithin[governance.Submission](payload.Body, memberActionLimits)
 	if err != nil || payload.Round != node.state.Domain.Round || payload.Author.GetGateway().GetHospital() != hospital {
 		return outcome, false
 	}
+	// The check validates all records of the hospital, and may verify a proof of possession for each enrollment.
+	enrollmentCount := len(submission.Action.Enroll)
+	recordCount := membership.NamesPerQuota*node.state.Membership.Hospitals[hospital].Quota +
+		2*enrollmentCount + len(submission.Action.Revoke)
+	session.chargeWork(time.Duration(recordCount)*workstationRecordCost + time.Duration(enrollmentCount)*signatureCost)
 	return node.state.Governance.PredictRefusal(hospital, submission)
 }

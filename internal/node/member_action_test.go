@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
@@ -59,5 +60,40 @@ func TestIdleRoundEndsOnceAMemberHasUsedUpItsBytes(t *testing.T) {
 	response := submitMemberAction(cluster, governance.Action{Revoke: []string{action.Enroll[0].Name}})
 	if response.Outcome == nil || *response.Outcome != (governance.Outcome{Round: 2, IsChangeWaiting: true}) {
 		t.Errorf("the revocation gives %+v and %v, expected a change after round 2", response.Outcome, response.Refusal)
+	}
+}
+
+// measureMemberAction returns the immediate response to an unsigned action of the first member, and its charge.
+func measureMemberAction(
+	cluster *nodetest.Cluster, action governance.Action,
+) (response *protocol.Response, totalCost time.Duration) {
+	member := cluster.Validators[4]
+	session := cluster.Validators[1].Node.OpenSession(member.Key.GetPublicKey())
+	session.SetWorkCharger(func(cost time.Duration) { totalCost += cost })
+	payload := member.SignPayload(1, protocol.PayloadGovernance, wire.Encode(governance.Submission{Action: action}))
+	payload.Signature = identity.Signature{}
+	request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: &payload, Digest: &wire.Digest{}}
+	session.HandleRequest(&request, func(received *protocol.Response) { response = received })
+	return response, totalCost
+}
+
+func TestMemberActionWithTooManyItemsIsRefusedBeforeItIsDecoded(t *testing.T) {
+	response, _ := measureMemberAction(newMemberCluster(t), governance.Action{Revoke: make([]string, 50_000)})
+	if response == nil || response.Refusal == nil || response.Refusal.Code != protocol.RefusalInvalid {
+		t.Errorf("the response is %+v, expected the refusal %s", response, protocol.RefusalInvalid)
+	}
+}
+
+func TestMemberIsChargedForTheCheckOfItsAction(t *testing.T) {
+	cluster := nodetest.NewClusterWithMembers(t, 4, 1, 40, nodetest.ParameterCount)
+	const maxCount = governance.MaxWorkstationsPerAction
+	for minCost, action := range map[time.Duration]governance.Action{
+		100 * time.Microsecond: {Revoke: []string{"unknown"}},
+		50 * time.Millisecond:  {Enroll: make([]governance.Enrollment, maxCount), RequiresActive: []byte{0}},
+	} {
+		response, cost := measureMemberAction(cluster, action)
+		if response == nil || response.Outcome == nil || cost < minCost {
+			t.Errorf("the response is %+v and costs %v, expected an outcome for at least %v", response, cost, minCost)
+		}
 	}
 }

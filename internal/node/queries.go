@@ -137,7 +137,7 @@ func (session *Session) respondFromEndedRound(
 				break
 			}
 		}
-		response.ScannedBytes += logBytesPerWorkstation * len(entries)
+		response.ScannedBytes = logBytesPerWorkstation * len(entries)
 		return response
 	})
 }

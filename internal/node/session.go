@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
@@ -27,6 +28,8 @@ type Session struct {
 	// modelUpload is set from BeginModelUpload until the next request.
 	modelUpload *ModelUpload
 	isClosed    bool
+	// workCharger is nil without a rate limit.
+	workCharger func(cost time.Duration)
 }
 
 type pendingRequest struct {

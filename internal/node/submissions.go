@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
@@ -39,14 +41,14 @@ func (session *Session) answerFromEndedRound(name string) {
 		start int64, entries [][]byte, result *auditlog.RoundResult, checkpoint string,
 	) *protocol.Response {
 		offset := search.findOffset(entries)
-		response := gateway.RefuseAfterResult(result)
+		session.chargeWork(time.Duration(search.signatureCount) * signatureCost)
 		if offset >= 0 && request.Operation != protocol.SubmitCheckIn {
-			response = node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
-		} else if request.Operation == protocol.GetReceipt {
-			// The round's first entry lets the workstation verify the refusal without another validator.
-			response = node.addProof(*response, start, checkpoint)
+			return node.addProof(protocol.Response{}, start+int64(offset), checkpoint)
 		}
-		response.ScannedBytes = scannedBytesPerSignature * search.signatureCount
-		return response
+		if request.Operation == protocol.GetReceipt {
+			// The round's first entry lets the workstation verify the refusal without another validator.
+			return node.addProof(*gateway.RefuseAfterResult(result), start, checkpoint)
+		}
+		return gateway.RefuseAfterResult(result)
 	})
 }

@@ -22,6 +22,8 @@ func openSession(core node.Core, key identity.PublicKey, reserve protocol.Memory
 // session adapts a node's session to package server.
 type session struct{ *node.Session }
 
+var _ server.MeteredSession = session{}
+
 func (session session) GetUpload() server.Upload {
 	if upload := session.Session.GetUpload(); upload != nil {
 		return upload

@@ -170,6 +170,15 @@ func (client *Client) WaitAndCharge(ctx context.Context, cost time.Duration) (ch
 	return func(cost time.Duration) { client.allowance.Add(-int64(cost)) }, nil
 }
 
+// Charge takes the cost of finished work from the key's allowance or, if that is spent, from the account.
+func (client *Client) Charge(cost time.Duration) {
+	if client.allowance.Load() <= 0 {
+		client.Account.work.Charge(cost)
+	} else {
+		client.allowance.Add(-int64(cost))
+	}
+}
+
 // ReserveMemory waits until a response of sizeBytes fits the key's memory and, if isBulk, the account's too.
 // A response that is larger than the account's memory takes all of it.
 func (client *Client) ReserveMemory(ctx context.Context, sizeBytes int, isBulk bool) (release func(), err error) {

@@ -32,6 +32,12 @@ type Session interface {
 	Close()
 }
 
+// MeteredSession is a Session that reports the cost of work which the size of a request does not show.
+type MeteredSession interface {
+	// SetWorkCharger precedes the first request. charge is safe for concurrent use.
+	SetWorkCharger(charge func(cost time.Duration))
+}
+
 // Upload receives the body of FinishUpload on the connection's goroutine.
 type Upload interface {
 	io.ReaderFrom
@@ -114,7 +120,7 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	client := &client{
 		server: server, connection: connection, closeTimer: time.AfterFunc(server.Timeouts.Idle, connection.Close),
 	}
-	client.post(func() { client.session = server.OpenSession(connection.Key, client.reserveMemory) })
+	client.post(client.openSession)
 	var err error
 	for err == nil {
 		err = client.serveRequest(ctx)
@@ -128,6 +134,13 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 	client.exchange.waitForResponse()
 	client.closeTimer.Stop()
 	return err
+}
+
+func (client *client) openSession() {
+	client.session = client.server.OpenSession(client.connection.Key, client.reserveMemory)
+	if metered, isMetered := client.session.(MeteredSession); isMetered {
+		metered.SetWorkCharger(client.connection.Limiter.Charge)
+	}
 }
 
 func (client *client) post(event func()) {

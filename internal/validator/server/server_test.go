@@ -35,6 +35,8 @@ type testSession struct {
 	reserve protocol.MemoryReserver
 	// limiters gets the limiter of the connection.
 	limiters chan *ratelimit.Client
+	// chargeWork is the argument of SetWorkCharger.
+	chargeWork func(time.Duration)
 }
 
 type testUpload struct{ bytes.Buffer }
