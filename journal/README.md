@@ -177,7 +177,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [A renamed workstation called a credited round `late`](bug-credit-of-former-name.md) | |
-| [Partly open: a renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
+| [A renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
+| [A key that had moved to another hospital got `late` for a credited round](bug-credit-at-a-former-hospital.md) | |
 | [The Go library returned a final `OutcomeLate` for a credited round](bug-credited-round-reported-late.md) | |
 | [A member's cumulative lists blocked its revocation](bug-cumulative-lists-block-revocation.md) | |
 | [A damaged record after a restore turned unchecked rounds into `absent`](bug-damaged-record-drops-unchecked-rounds.md) | |
@@ -279,6 +280,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [The wait for a lost upload could outlast the next check-in](bug-lost-upload-delays-the-next-check-in.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
+| [One member's refused actions saturated a validator's event loop](bug-member-action-saturates-event-loop.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
 | [Each enrollment at a member read the whole log](bug-member-repeated-the-key-search.md) | |
 | [A member's gateway with a slow link stayed ready beside its standby](bug-member-with-slow-link.md) | |
@@ -309,7 +311,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The rule for static lines ruined singular covariances](bug-static-lines-ruin-covariances.md) | |
 | [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |
 | [A directory `rounds/2026` stopped the agent](bug-numeric-name-in-rounds.md) | |
-| [One wiped validator fails a round on very slow links](bug-one-notice-fails-a-slow-recovery.md) | |
+| [One wiped validator fails a round on very slow links (partly fixed)](bug-one-notice-fails-a-slow-recovery.md) | |
 | [One faulty witness stopped `audit witness`](bug-one-witness-stops-publication.md) | |
 | [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
 | [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |

@@ -4,8 +4,12 @@
 - **Symptom.** With one of 4 validators wiped after the receipts, 4,000,000 parameters and 8 kB/s on each connection, the round failed 767 s
   after its close. Without the wipe it published once the links were fast again. Its credits stood.
 - **Cause.** After the recovery timeout, one validator's failure notice makes all others join.
-- **Open.** If acknowledged data is lost, only one honest validator may have evidence of that, so a single notice must suffice for such a round to end.
-  To the others, a lost shard and one that is still in transit look the same. Requiring f+1 notices would thus stall the ledger for good.
-  Clearing the evidence after a repair does not help, because the repair is as slow as the sums, and a liar can send the same notice.
-  A timeout that is extended while honest bytes arrive was not tried; it needs a bound on what liars can trickle.
-- **Test.** `deadline.TestSlowLinksAndOneFailureNoticeDoNotFailARound`, expected to fail.
+- **Fix.** A validator without evidence of its own waits for three more timeouts if k+f validators have announced their shard sums and at most f have sent a notice.
+- **Tests.** `deadline.TestSlowLinksAndOneFailureNoticeDoNotFailARound`, `TestAnnouncedSumsGetFourTimeouts` and `TestNoticesBeyondTheFaultLimitEndTheExtendedTimeout`.
+- **Cost.** Beyond the fault limit, validators that announce sums and withhold them can delay the failure of a round from 54 minutes to 3.6 hours. An approved pause still ends it after 54.
+
+**Open.** One notice still fails a round whose repairs outlast one timeout, or whose sums outlast four (`TestOneFailureNoticeDoesNotFailARoundAfterFourTimeouts`, expected to fail).
+
+No rule can remove that limit and still end a round that has lost data. Only one honest validator may have evidence of the loss, so a single notice must suffice in the end.
+Until the bytes arrive, the others see the same messages whether that notice is true and f liars withhold their data, or it is false and f honest validators are slow.
+Whatever time ends the first case thus ends the second. Clearing the evidence after a repair does not help, because the repair is as slow as the sums, and a liar can send the same notice.

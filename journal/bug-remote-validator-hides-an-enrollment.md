@@ -7,9 +7,12 @@
 - **Test.** `TestRemoteValidatorCannotHideAChangedEnrollment`.
 - **Cost.** One false statement makes the client ask f+1 validators.
 
-**Open** if the faulty validator is the first that the client asks. That order changes each round. `TestFirstRemoteValidatorCannotHideAChangedEnrollment`
-is the expected failure.
+## The first validator asked
 
-**Rejected attempt.** Requiring f+1 statements in every round of a failover passes that test. With 60 scripted validators that answer in 200 ms, an opening
-then took 20 requests and 4.3 s of virtual time instead of 1 and 0.22 s. That delay would risk the check-in in every ordinary outage. A fix without it needs
-a proof of the enrollment in the opening.
+That fix left the case in which the faulty validator answers first.
+
+- **Rejected attempt.** Requiring f+1 statements in every round of a failover. With 60 scripted validators that answer in 200 ms, an opening
+  then took 20 requests and 4.3 s of virtual time instead of 1 and 0.22 s. That delay would risk the check-in in every ordinary outage.
+- **Fix.** The certified opening has a digest of each hospital's enrollments. One statement suffices only while the own hospital's digest is unchanged.
+- **Tests.** `TestFirstRemoteValidatorCannotHideAChangedEnrollment` and `TestOneRemoteValidatorConfirmsAnEnrollmentAfterAnotherHospitalsChange`.
+- **Cost.** 9 bytes for each hospital in the opening of protocol 4. A failover needs f+1 statements in the round after the own hospital's enrollments have changed.
