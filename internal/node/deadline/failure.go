@@ -19,7 +19,7 @@ const (
 	// which lasts for 8 updates on a slow link. Counting these for all n validators leaves a factor of 3.
 	recoveryTimeoutPerValidator = 30 * time.Second
 	updateCountPerValidator     = 8
-	// extensionTimeoutCount further timeouts apply while the shard sums appear to be in transit. The extension must end,
+	// extensionTimeoutCount further timeouts apply while the shard sums appear to be in transit. They must end,
 	// because faulty validators can announce sums that they never send.
 	extensionTimeoutCount = 3
 )
