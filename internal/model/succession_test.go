@@ -55,12 +55,15 @@ func TestRuleCarriesOverToTheNewSourceOfATensor(t *testing.T) {
 	}))
 	for source, expected := range map[string]Rule{"head": Kept, "other": Averaged} {
 		file := safetensors.File{
-			Tensors:  []safetensors.Tensor{{Name: source, DType: safetensors.F32, Shape: []int{1}, Data: make([]byte, 4)}},
+			Tensors: []safetensors.Tensor{
+				{Name: source, DType: safetensors.F32, Shape: []int{1}, Data: make([]byte, 4)},
+				{Name: "bias", DType: safetensors.F32, Shape: []int{1}, Data: make([]byte, 4)},
+			},
 			Metadata: map[string]string{TiedKey: `{"shared": "` + source + `"}`},
 		}
 		next := requireValue(InferManifest(requireValue(safetensors.Encode(&file)), InferOptions{Previous: previous}))
 		for _, spec := range next.Tensors {
-			if spec.Rule != expected {
+			if spec.Name != "bias" && spec.Rule != expected {
 				t.Errorf("with source %q, %q is %s, expected %s", source, spec.Name, spec.Rule, expected)
 			}
 		}
