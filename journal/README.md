@@ -242,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
 | [An idle standby downloaded each model beside its validator on a slow link](bug-idle-standby-duplicates-the-model-download.md) | |
 | [A validator fetched the initial model while it wrote its own copy](bug-initial-model-fetched-during-its-write.md) | |
+| [`genesis install` kept a file with abandoned epochs](bug-install-keeps-abandoned-epochs.md) | |
 | [A batch that a restart interrupted kept its slot](bug-interrupted-batch-keeps-its-slot.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [A workstation never returned to a working gateway that was not ready](bug-isolated-gateway-lockout.md) | |

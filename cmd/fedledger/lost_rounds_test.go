@@ -21,3 +21,7 @@ func TestValidatorThatMissedItsReplacementDeletesItsSecrets(t *testing.T) {
 func TestDoctorExplainsBackupsFromBeforeAMoveOrANewValidator(t *testing.T) {
 	runStorageScript(t, "lost_changes.sh")
 }
+
+func TestInstallRefusesToKeepAnAbandonedEpoch(t *testing.T) {
+	runStorageScript(t, "abandoned_epoch.sh")
+}

@@ -120,11 +120,14 @@ func PrepareValidator(directory string, genesis *membership.Genesis, firstModel 
 	if err := errors.Join(configuration.Validate(), genesis.VerifySignatures()); err != nil {
 		return err
 	}
-	if installed, err := LoadDraft(config.ResolvePath(directory, loaded.GenesisPath)); err != nil ||
+	genesisPath := config.ResolvePath(directory, loaded.GenesisPath)
+	if installed, err := LoadDraft(genesisPath); err != nil ||
 		installed.ComputeLedgerID() != genesis.ComputeLedgerID() || installed.VerifySignatures() != nil {
 		if err := InstallGenesis(directory, genesis); err != nil {
 			return err
 		}
+	} else if err := checkInstalledEpochs(directory, genesisPath, installed, genesis); err != nil {
+		return err
 	}
 	if err := installEpochs(directory, genesis); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -47,6 +48,23 @@ func ExportGenesis(directory string) (*membership.Genesis, error) {
 		genesis.Epochs = append(genesis.Epochs, membership.EpochProof(proof))
 	}
 	return genesis, nil
+}
+
+// checkInstalledEpochs fails if installed, the file at path, has an epoch that genesis and the trust file lack.
+func checkInstalledEpochs(directory, path string, installed, genesis *membership.Genesis) error {
+	expected, err := mergeTrustedEpochs(directory, genesis)
+	if err != nil {
+		return err
+	}
+	actual, err := auditlog.NewGenesisVerifier(installed)
+	if err == nil {
+		actual, err = actual.Extend(expected.ListEpochProofs(0))
+	}
+	if err != nil || actual.GetEpoch() > expected.GetEpoch() {
+		return errors.Join(fmt.Errorf("%s has epochs that the new file lacks; only if the hospitals have agreed to "+
+			"abandon them, move it away and repeat this command", path), err)
+	}
+	return nil
 }
 
 // installEpochs makes the validator in directory trust the epochs of genesis from its next start.
