@@ -185,6 +185,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`workstation status` gave false outcomes for damaged records](bug-damaged-records-give-false-outcomes.md) | |
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
 | [The dashboard and the metrics hid lost credit](bug-dashboard-hid-lost-credit.md) | |
+| [The dashboard misstated rollbacks and proposed models](bug-dashboard-misstates-rollbacks.md) | |
 | [A dead reverse connection blocked a validator's answers](bug-dead-reverse-connection.md) | |
 | [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |

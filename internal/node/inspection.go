@@ -47,6 +47,8 @@ type Inspection struct {
 	// FailureReports holds the latest report of each of this hospital's workstations, by ID.
 	FailureReports map[uint32]protocol.FailureReport
 	OpenProposals  []governance.Proposal
+	// ClosedProposals holds the latest ones, oldest first. A light gateway knows none.
+	ClosedProposals []governance.Proposal
 }
 
 // Inspect returns the validator's current state. It does not read the disk.
@@ -66,6 +68,7 @@ func (node *Node) Inspect() *Inspection {
 		CurrentRound:    statistics.NewParticipation(state),
 		FailureReports:  maps.Clone(node.failureReports),
 		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),
+		ClosedProposals: slices.Clone(state.Snapshot.Governance.Closed),
 
 		HasTooFewWorkstations: !state.HasEnoughWorkstations(),
 	}

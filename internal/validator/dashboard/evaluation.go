@@ -1,10 +1,12 @@
 package dashboard
 
 import (
+	"slices"
+
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // evaluationState is what the page needs, besides the rounds' results, to plot the metrics.
@@ -21,16 +23,22 @@ type evaluationState struct {
 type modelReplacement struct {
 	IsRollback    bool   `json:"rollback"`
 	RestoredRound uint64 `json:"restored_round"`
+	// IsKindUnknown reports that only the change of the model is known, as at a light gateway.
+	IsKindUnknown bool `json:"kind_unknown,omitempty"`
 }
 
-// newModelReplacement describes a change to the model with digest. The target of a rollback stays among models.
-func newModelReplacement(models []protocol.RetainedModel, digest wire.Digest) *modelReplacement {
-	for _, retained := range models {
-		if retained.IsRestored && retained.Digest == digest {
-			return &modelReplacement{IsRollback: true, RestoredRound: retained.Round}
+// newModelReplacement describes the model that a proposal has set at the end of round. It returns nil if none has.
+func newModelReplacement(closed []governance.Proposal, round uint64, hasModelChanged bool) *modelReplacement {
+	for _, proposal := range slices.Backward(closed) {
+		change := &proposal.Change
+		if proposal.Round == round && proposal.Outcome == auditlog.OutcomeApplied && change.ReplacesModel() {
+			return &modelReplacement{IsRollback: change.Kind == governance.RollBack, RestoredRound: change.Round}
 		}
 	}
-	return &modelReplacement{}
+	if hasModelChanged {
+		return &modelReplacement{IsKindUnknown: true}
+	}
+	return nil
 }
 
 func newEvaluationState(inspection *node.Inspection) evaluationState {

@@ -1,11 +1,14 @@
 package dashboard
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/wire"
@@ -28,6 +31,7 @@ func newEvaluatedLedger(t *testing.T) *testLedger {
 	ledger.models = []protocol.RetainedModel{
 		{Round: 2, Digest: wire.Digest{1}, IsRestored: true}, {Round: 7, Digest: wire.Digest{1}},
 	}
+	ledger.addClosedProposal(7, auditlog.OutcomeApplied, governance.Change{Kind: governance.RollBack, Round: 2})
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	return ledger
 }
@@ -55,4 +59,32 @@ func TestEvaluationsInBrowser(t *testing.T) {
 	} {
 		browser.WaitForText(ctx, t, selector, expected)
 	}
+}
+
+func (ledger *testLedger) addClosedProposal(round uint64, outcome string, change governance.Change) {
+	ledger.closedProposals = append(ledger.closedProposals,
+		governance.Proposal{Motion: governance.Motion{Change: change}, Outcome: outcome, Round: round})
+}
+
+func TestReplacementsFollowTheAppliedProposals(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	for _, digest := range []wire.Digest{{1}, {1}, {}, {1}, {}} {
+		ledger.models = append(ledger.models, protocol.RetainedModel{Round: 1, Digest: digest, IsRestored: true})
+		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	}
+	ledger.addClosedProposal(1, auditlog.OutcomeApplied, governance.Change{Kind: governance.SetModel})
+	ledger.addClosedProposal(2, auditlog.OutcomeApplied, governance.Change{Kind: governance.RollBack, Round: 1})
+	ledger.addClosedProposal(3, auditlog.OutcomeApplied, governance.Change{Kind: governance.RollBack, Round: 2})
+	ledger.addClosedProposal(5, auditlog.OutcomeExpired, governance.Change{Kind: governance.SetModel})
+	expected := []*modelReplacement{
+		{}, {IsRollback: true, RestoredRound: 1}, {IsRollback: true, RestoredRound: 2}, {IsKindUnknown: true}, nil,
+	}
+	ledger.inspect(func(inspection *node.Inspection) {
+		results := new(history).summarizeRounds(inspection).Results
+		for index := range expected {
+			if actual := results[index].Replacement; !reflect.DeepEqual(actual, expected[index]) {
+				t.Errorf("round %d has replacement %+v, expected %+v", index+1, actual, expected[index])
+			}
+		}
+	})
 }

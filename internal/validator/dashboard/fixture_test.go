@@ -55,6 +55,7 @@ type testLedger struct {
 	endedRounds      []statistics.Participation
 	reports          map[uint32]protocol.FailureReport
 	proposals        []governance.Proposal
+	closedProposals  []governance.Proposal
 	memberGateways   []protocol.PeerHealth
 	// models ends with that of the next round to open. Every result has the zero digest.
 	models []protocol.RetainedModel
@@ -111,7 +112,7 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
 		NormLimit: 0.5, GuiltyHospitals: ledger.guiltyHospitals, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
-		Models: ledger.models, Members: ledger.memberGateways,
+		Models: ledger.models, Members: ledger.memberGateways, ClosedProposals: ledger.closedProposals,
 		CurrentRound: statistics.Participation{
 			Round: status.Round,
 			States: slices.Repeat([]statistics.WorkstationState{statistics.StateAbsent},

@@ -125,9 +125,8 @@ func (history *history) summarizeRounds(inspection *node.Inspection) recentRound
 		} else if len(inspection.Models) > 0 {
 			nextModel = inspection.Models[len(inspection.Models)-1].Digest
 		}
-		if nextModel != result.ModelDigest {
-			result.Replacement = newModelReplacement(inspection.Models, nextModel)
-		}
+		hasModelChanged := nextModel != result.ModelDigest
+		result.Replacement = newModelReplacement(inspection.ClosedProposals, result.Round, hasModelChanged)
 		participation := findParticipation(inspection, result.Round)
 		result.IsIdle = participation != nil && participation.IsIdle ||
 			round.HasEndedForChange(result.AbortReason)

@@ -26,9 +26,16 @@ export const formatMetric = ({ value, noise }) =>
 /** Returns a sentence if a proposal has replaced the model at the end of the round of result. */
 export function describeReplacement({ round, replacement }) {
   if (!replacement) return undefined;
+  if (replacement.kind_unknown) return `Round ${round} ended with a rollback or a replacement of the model.`;
   return replacement.rollback
     ? `Round ${round} ended with a rollback to the model of round ${replacement.restored_round}.`
     : `Round ${round} ended with a replacement of the model.`;
+}
+
+/** Returns the label of a replacement. */
+function formatReplacement(replacement) {
+  if (replacement.kind_unknown) return "changed";
+  return replacement.rollback ? "rollback" : "replaced";
 }
 
 /** Draws points, and a vertical line for each of replacedResults. */
@@ -66,7 +73,7 @@ function drawCurve(id, points, replacedResults) {
     const label = x > width / 2 ? { x: x - 5, "text-anchor": "end" } : { x: x + 5 };
     shapes.push(createShape("g", { class: "replacement" }, createShape("title", {}, describeReplacement(result)),
       createShape("line", { x1: x, x2: x, y1: margin.top, y2: y }),
-      createShape("text", { ...label, y: y - 5 }, result.replacement.rollback ? "rollback" : "replaced")));
+      createShape("text", { ...label, y: y - 5 }, formatReplacement(result.replacement))));
   }
   const coordinates = points.map(({ round, value }) => `${getX(round)},${getY(value)}`);
   shapes.push(createShape("polyline", { points: coordinates.join(" ") }));
