@@ -283,6 +283,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The wait for a lost upload could outlast the next check-in](bug-lost-upload-delays-the-next-check-in.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
 | [One member's refused actions saturated a validator's event loop](bug-member-action-saturates-event-loop.md) | |
+| [A member's action was reported as refused, and then executed](bug-refused-member-action-is-executed.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |
 | [Each enrollment at a member read the whole log](bug-member-repeated-the-key-search.md) | |
 | [A member's gateway with a slow link stayed ready beside its standby](bug-member-with-slow-link.md) | |

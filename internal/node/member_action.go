@@ -25,7 +25,8 @@ func (session *Session) findMember() (hospital identity.HospitalIndex, isFound b
 	return gateway.GetHospital(), isGateway && state.Committee.IsLightGateway(gateway) && !gateway.IsStandby()
 }
 
-// advanceMemberAction passes a member's signed action to the ledger, and answers with its outcome.
+// advanceMemberAction passes a member's signed action to the ledger, and answers with its outcome. An unsigned one
+// is a dry run.
 func (session *Session) advanceMemberAction() {
 	node := session.node
 	request := session.pending
@@ -46,8 +47,9 @@ func (session *Session) advanceMemberAction() {
 			return
 		}
 		session.chargeWork(time.Duration(itemCount) * actionItemCost)
-		if outcome, isRefused := session.checkMemberAction(hospital, payload); isRefused {
-			session.respond(&protocol.Response{Outcome: &outcome})
+		// Any validator can order a signed action, so a predicted refusal of it would not be final.
+		if payload.Signature == (identity.Signature{}) {
+			session.respond(session.checkMemberAction(hospital, payload))
 			return
 		}
 		// The ledger applies the member's quota, as if its gateway had sent the payload. It drops an invalid one.
@@ -64,19 +66,31 @@ func (session *Session) advanceMemberAction() {
 	}
 }
 
-// checkMemberAction refuses an action before it is ordered, where it would use up the member's quota.
+// checkMemberAction answers a dry run, which keeps refused actions from using up the member's quota. The response has
+// the outcome of the nonce if that is executed, else a predicted refusal, and is otherwise empty.
 func (session *Session) checkMemberAction(
 	hospital identity.HospitalIndex, payload *protocol.Payload,
-) (outcome governance.Outcome, isRefused bool) {
-	node := session.node
+) *protocol.Response {
+	state := session.node.state
 	submission, err := wire.DecodeWithin[governance.Submission](payload.Body, memberActionLimits)
-	if err != nil || payload.Round != node.state.Domain.Round || payload.Author.GetGateway().GetHospital() != hospital {
-		return outcome, false
+	if err != nil {
+		return protocol.Refuse(protocol.RefusalInvalid, "the payload's body is not a governance submission")
+	}
+	actionCount := state.Governance.GetActionCount(hospital)
+	if payload.Round != state.Domain.Round || submission.Index != actionCount {
+		return protocol.Refuse(protocol.RefusalUnavailable, "the action has round %d and index %d, expected %d and %d",
+			payload.Round, submission.Index, state.Domain.Round, actionCount)
+	}
+	if outcome, isExecuted := state.Governance.FindOutcome(hospital, submission.Nonce); isExecuted {
+		return &protocol.Response{Outcome: &outcome}
 	}
 	// The check validates all records of the hospital, and may verify a proof of possession for each enrollment.
 	enrollmentCount := len(submission.Action.Enroll)
-	recordCount := membership.NamesPerQuota*node.state.Membership.Hospitals[hospital].Quota +
+	recordCount := membership.NamesPerQuota*state.Membership.Hospitals[hospital].Quota +
 		2*enrollmentCount + len(submission.Action.Revoke)
 	session.chargeWork(time.Duration(recordCount)*workstationRecordCost + time.Duration(enrollmentCount)*signatureCost)
-	return node.state.Governance.PredictRefusal(hospital, submission)
+	if outcome, isRefused := state.Governance.PredictRefusal(hospital, submission); isRefused {
+		return &protocol.Response{Outcome: &outcome}
+	}
+	return &protocol.Response{}
 }

@@ -12,7 +12,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// submitMemberAction signs action as the first member, for the next index in the current round.
+// submitMemberAction signs action as the first member, for the next index in the current round, after a dry run.
 func submitMemberAction(cluster *nodetest.Cluster, action governance.Action) *protocol.Response {
 	validator := cluster.Validators[1]
 	member := cluster.Validators[4]
@@ -20,8 +20,14 @@ func submitMemberAction(cluster *nodetest.Cluster, action governance.Action) *pr
 	submission := governance.Submission{Index: overview.ActionCount, Action: action}
 	submission.Nonce = wire.HashBytes(wire.Encode(submission))
 	payload := member.SignPayload(overview.Round, protocol.PayloadGovernance, wire.Encode(submission))
-	return validator.Call(member.Key,
-		protocol.Request{Operation: protocol.SubmitMemberAction, Payload: &payload, Digest: &submission.Nonce})
+	unsigned := payload
+	unsigned.Signature = identity.Signature{}
+	request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: &unsigned, Digest: &submission.Nonce}
+	if response := validator.Call(member.Key, request); response.Outcome != nil || response.Refusal != nil {
+		return response
+	}
+	request.Payload = &payload
+	return validator.Call(member.Key, request)
 }
 
 func TestRefusedActionsDoNotUseUpAMembersQuota(t *testing.T) {
@@ -94,6 +100,37 @@ func TestMemberIsChargedForTheCheckOfItsAction(t *testing.T) {
 		response, cost := measureMemberAction(cluster, action)
 		if response == nil || response.Outcome == nil || cost < minCost {
 			t.Errorf("the response is %+v and costs %v, expected an outcome for at least %v", response, cost, minCost)
+		}
+	}
+}
+
+// Any validator that holds a signed action can order it, so only its execution may refuse it.
+func TestSignedMemberActionIsRefusedOnlyByItsExecution(t *testing.T) {
+	cluster := newMemberCluster(t)
+	validator := cluster.Validators[1]
+	member := cluster.Validators[4]
+	body := wire.Encode(governance.Submission{Action: governance.Action{Revoke: []string{"unknown"}}})
+	payload := member.SignPayload(1, protocol.PayloadGovernance, body)
+	request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: &payload, Digest: &wire.Digest{}}
+	outcome := validator.Call(member.Key, request).Outcome
+	overview := validator.Call(member.Key, protocol.Request{Operation: protocol.GetGovernance}).Overview
+	if outcome == nil || outcome.Refusal == "" || overview.ActionCount != 1 {
+		t.Errorf("the outcome is %+v and ActionCount=%d, expected a refusal and 1", outcome, overview.ActionCount)
+	}
+}
+
+func TestDryRunOfAnExecutedMemberActionGivesItsOutcome(t *testing.T) {
+	cluster := newMemberCluster(t)
+	member := cluster.Validators[4]
+	for index := range 2 {
+		submission := governance.Submission{Index: index, Action: governance.Action{Revoke: []string{"workstation-4"}}}
+		payload := member.SignPayload(1, protocol.PayloadGovernance, wire.Encode(submission))
+		if index > 0 {
+			payload.Signature = identity.Signature{}
+		}
+		request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: &payload, Digest: &wire.Digest{}}
+		if outcome := cluster.Validators[1].Call(member.Key, request).Outcome; outcome == nil || outcome.Refusal != "" {
+			t.Errorf("index %d has the outcome %+v, expected a success", index, outcome)
 		}
 	}
 }

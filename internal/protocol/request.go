@@ -64,7 +64,8 @@ const (
 	// ReportFailure carries FailureReport to the workstation's own validator. The response is empty.
 	ReportFailure
 	// SubmitMemberAction carries the governance Payload of a member, and its nonce as Digest. It waits until the ledger
-	// has executed it: Outcome.
+	// has executed it: Outcome. A Payload without a signature is a dry run: the response is empty unless the nonce has
+	// an Outcome or the ledger would refuse the action.
 	SubmitMemberAction
 	// GetProofs gives a light gateway Checkpoint, and the Proofs of the entries from Start to End without it.
 	GetProofs

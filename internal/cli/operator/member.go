@@ -138,9 +138,11 @@ func (client *memberClient) getOverview(ctx context.Context, proposalID uint64) 
 }
 
 func (client *memberClient) submitAction(ctx context.Context, action *governance.Action) (*protocol.Response, error) {
+	pending := &pendingAction{submission: governance.Submission{Action: *action}}
+	_, _ = cryptorand.Read(pending.submission.Nonce[:]) // It never fails.
 	// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
 	response, err := repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
-		return client.orderAction(ctx, *action)
+		return client.orderAction(ctx, pending)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w; 'fedledger hospital workstations' shows what the ledger has executed", err)
@@ -148,7 +150,14 @@ func (client *memberClient) submitAction(ctx context.Context, action *governance
 	return response, nil
 }
 
-func (client *memberClient) orderAction(ctx context.Context, action governance.Action) (*protocol.Response, error) {
+// pendingAction is the state of one action across its attempts, which share a nonce.
+type pendingAction struct {
+	submission governance.Submission
+	// signed is the payload of the latest attempt, which has submission.Index, or nil.
+	signed *protocol.Payload
+}
+
+func (client *memberClient) orderAction(ctx context.Context, pending *pendingAction) (*protocol.Response, error) {
 	response, err := client.getOverview(ctx, 0)
 	if err != nil {
 		return nil, err
@@ -158,14 +167,29 @@ func (client *memberClient) orderAction(ctx context.Context, action governance.A
 	if author < 0 {
 		return nil, fmt.Errorf("key %v is not that of a member", client.key.GetPublicKey())
 	}
-	submission := governance.Submission{Index: overview.ActionCount, Action: action}
-	_, _ = cryptorand.Read(submission.Nonce[:]) // It never fails.
+	submission := pending.submission
+	previous := pending.signed
+	request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: previous, Digest: &submission.Nonce}
+	isSameRound := previous != nil && previous.Round == overview.Round
+	if previous != nil && previous.Round > overview.Round || isSameRound && submission.Index >= overview.ActionCount {
+		return client.askValidators(ctx, request, true) // The previous attempt can still be executed.
+	}
+	submission.Index = overview.ActionCount
 	payload := &protocol.Payload{
 		Epoch: overview.Epoch, Round: overview.Round, Author: identity.ValidatorIndex(author),
 		Kind: protocol.PayloadGovernance, Body: wire.Encode(submission),
 	}
+	request.Payload = payload
+	// A refusal in a dry run is final, because no validator holds a signature with which to order the action. But
+	// validators have no outcomes of an earlier round, so an attempt of that round may have succeeded.
+	if previous == nil || isSameRound {
+		response, err = client.askValidators(ctx, request, false)
+		if err != nil || response.Outcome != nil {
+			return response, err
+		}
+	}
 	ledger := client.gateway.GetTrust().GetVerifier().GetCommittee().Ledger
 	payload.Signature = client.key.Sign(payload.ComputeDigest(ledger))
-	request := protocol.Request{Operation: protocol.SubmitMemberAction, Payload: payload, Digest: &submission.Nonce}
+	*pending = pendingAction{submission: submission, signed: payload}
 	return client.askValidators(ctx, request, true)
 }
