@@ -10,4 +10,4 @@
 | Rare findings in a table of frequencies had 22% errors, where the test requires 25% | The bound summed differences that were rounded down to powers of two | It uses their exact sum, which gives 32% | `TestTablesDoNotShowTheRareFindingsOfAPatient` |
 
 **Open.** Deaths and patients at risk in one *vector* still give a survival of 4% for 54% (`TestDeathsInOneVectorWithPatientsAtRiskKeepTheirSum`, expected to fail). A vector has no lines,
-and a stretch of sparse counts in it is the same input as rare codes, which need the floor. No fix was tried.
+and a stretch of sparse counts in it is the same input as rare codes, which need the floor. Keeping the sum of each window of 64 elements lowered the test's 770 deaths only to 69, for a true 40. It also scales a window without data to exact zeros, so it was dropped.

@@ -27,3 +27,4 @@ The first model now loses 1.2 points, and linear and quadratic discriminants and
 The expected failures are `TestLinearDiscriminantKeepsItsAccuracyWithDifferentSites` and `TestNaiveBayesKeepsItsAccuracyWithSmallClasses`, whose noise follows differences between sites that never shrink,
 and `TestLinearDiscriminantOnRawValuesIsAccurateFromTheSecondRound`. Whitened noise also [leaks](bug-second-moments-leak.md).
 If raw variances span nine decades, one integer unit exceeds the small eigenvalues, also without noise (`TestCovariancesInTinyUnitsStayPositiveDefinite`, expected to fail).
+Lowering the least limit of an element from 512 to 1 passed that test, but `TestFlattenedTablesDoNotShowTheFirstPatientOfAClass` then failed, so it was dropped.

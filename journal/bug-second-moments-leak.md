@@ -9,13 +9,15 @@ Partly open. **Found by** a model's trial on real processes.
 | It gives most of them if sites add a ridge to sums of raw indicators | The ridge makes the diagonal of an absent code active | `TestNormalEquationsWithASiteRidgeDoNotShowRareRawCodes` |
 | It gives them if the indicators are standardized, with or without a ridge | One patient adds the inverse of the code's rate, far more than any floor | `TestNormalEquationsDoNotShowRareStandardizedCodes` |
 
-**Fixed part.** [Whitened noise](bug-noise-ignored-correlations.md) only scales a difference of low rank, and gave the patient's values within 1 to 3%. A matrix whose rank off the diagonal
-is one is no longer whitened, whatever its ridge. `TestSecondMomentsOfALonePatientGetIndependentNoise` failed before. That [costs accuracy](bug-small-classes-lost-whitening.md).
-A model with one factor, sent as a full matrix, gets independent noise too.
-So did [XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md).
+**Fixed part.** [Whitened noise](bug-noise-ignored-correlations.md) only scales a difference of low rank, and gave the patient's values within 1 to 3%. So in a matrix xxᵀ plus a ridge, x itself now gets noise before the whitened noise.
+With the real encoder, the eigenvector's error for 48 normal values rose from between 8 and 11% to between 41 and 45% in the first round, and is 28 to 36% in round 20. The first test above failed before.
+It still expects a failure for a patient with a zero, whose matrix needs the floor and is not whitened. Neither is a matrix without a ridge.
+
+**Cost.** That noise adds up to a quarter of x² to the expected diagonal, and keeps 98% of the signs of x. Beside two large classes in one tensor, the error is now 54 to 86%, for 84 to 100% under independent noise.
 
 **Failed attempts.** Absent centered codes form a block of rank one. Giving such a matrix the ordinary noise still showed codes with unequal rates without an error.
 Taking a diagonal element for inactive if the rest of its row is inactive hid raw codes under a site's ridge, with 97 to 100% errors for 3 to 53%. But every such ridge regression then lost 18 to 23 points, for 2 to 9.
+On paper, a floor for standardized codes must reach one patient's term, 1/rate. At a rate of 0.002, that exceeds the whole diagonal element of a common feature with 400 patients.
 
 ## The floor makes XᵀX indefinite
 

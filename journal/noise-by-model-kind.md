@@ -35,6 +35,8 @@ Tables have 5 classes and 256 findings, and the patient has 64.
 
 If the other sites keep the global values of a class that they lack, as with these centroids, the row converges to the patient's. Models five rounds apart then give under 10% errors
 (`TestModelsFiveRoundsApartDoNotShowTheOnlyPatientOfAClass`, expected to fail). The patient's steps add up, and the noise of the rounds does not.
+Two attempts failed, where the test has 3 errors of 32 and needs 8. Repeating each workstation's random draws in every round gave 6 after five rounds and 3 after twenty. Twice the noise gave 4 and 0.
+The plain average itself converges to the patient, so any encoding that converges to it shows the patient.
 
 ## Eight rare findings or codes of one site
 

@@ -36,8 +36,24 @@ func TestSecondMomentsOfSeveralPatientsStayPositiveDefinite(t *testing.T) {
 }
 
 func TestSecondMomentsOfALonePatientStayPositiveDefinite(t *testing.T) {
-	knownissue.ExpectFailure(t, "a matrix of rank one gets independent noise",
-		func() error { return checkMomentsStayPositiveDefinite(1) })
+	if err := checkMomentsStayPositiveDefinite(1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMeanOfALonePatientIsNotWhitened(t *testing.T) {
+	const order = 20
+	buildModel := func(patient []float64) []byte {
+		moments := newF32("0", buildSecondMoments(patient, order, 0.001)...)
+		moments.Shape = []int{order, order}
+		return buildFile(nil, moments, newF32("1", patient...))
+	}
+	manifest, global := inferModel(buildModel(make([]float64, order)))
+	trained := buildModel(drawNormalValues(rand.New(rand.NewPCG(1, 1)), order))
+	update := requireValue(manifest.parseUpdate(global, trained, newDefaultEncoding(), Weight{1, 4}))
+	if err := update.measureTensors(); err != nil || update.tensors[1].whitening != nil {
+		t.Errorf("error=%v and whitening=%v, expected neither", err, update.tensors[1].whitening)
+	}
 }
 
 // The features are an intercept and independent vital signs, whose means far exceed their deviations.

@@ -59,9 +59,10 @@ func buildSecondMoments(patients []float64, order int, ridge float64) []float64 
 }
 
 // checkLonePatientError gives only the first site a patient. Power iteration finds the first eigenvector of the change.
-func checkLonePatientError(minRelativeError float64) error {
+func checkLonePatientError(minRelativeError float64, zeroCount int) error {
 	const order = 48
 	patient := drawNormalValues(rand.New(rand.NewPCG(1, 1)), order)
+	clear(patient[:zeroCount])
 	ridge := buildSecondMoments(nil, order, 0.1)
 	sites := [4][]float64{buildSecondMoments(patient, order, 0.1), ridge, ridge, ridge}
 	changes := newTestConsortium(buildTable(order, ridge)).trainTable(4,
@@ -78,14 +79,19 @@ func checkLonePatientError(minRelativeError float64) error {
 }
 
 func TestSecondMomentsOfALonePatientGetIndependentNoise(t *testing.T) {
-	if err := checkLonePatientError(0.05); err != nil {
-		t.Error(err)
+	for zeroCount := range 2 {
+		if err := checkLonePatientError(0.05, zeroCount); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 func TestSecondMomentsDoNotShowTheOnlyPatientOfAClass(t *testing.T) {
-	knownissue.ExpectFailure(t, "noise hardly turns a difference of rank one",
-		func() error { return checkLonePatientError(0.25) })
+	if err := checkLonePatientError(0.25, 0); err != nil {
+		t.Error(err)
+	}
+	knownissue.ExpectFailure(t, "a matrix with zeros gets independent noise, which hardly turns its eigenvector",
+		func() error { return checkLonePatientError(0.25, 1) })
 }
 
 func TestOnlySecondMomentsOfFewPatientsHaveLowRank(t *testing.T) {

@@ -34,6 +34,8 @@ type whitening struct {
 	isMatrix bool
 	// variances has the variance of each whitened element.
 	variances []float64
+	// decompositions holds each matrix of a lone patient under its index in factors.
+	decompositions map[int]*rankOneDecomposition
 }
 
 // findWhitenings sets the whitening of each stack of covariance matrices, and of the means before or after it.
@@ -49,6 +51,9 @@ func (update *update) findWhitenings() {
 			continue
 		}
 		tensor.whitening = covariances
+		if len(covariances.decompositions) > 0 {
+			continue // Whitened noise would only scale the mean of a lone patient.
+		}
 		for _, meanIndex := range []int{index - 1, index + 1} {
 			if meanIndex >= 0 && meanIndex < len(update.tensors) && update.tensors[meanIndex].whitening == nil {
 				update.tensors[meanIndex].whitening = update.tensors[meanIndex].whitenMeans(covariances, noiseRatio)
@@ -65,8 +70,7 @@ func (tensor *tensorUpdate) loadAllDifferences() (differences, trained []float64
 }
 
 // whitenCovariances returns nil unless the last two dimensions hold positive definite matrices. A zero or unchanged
-// element off their diagonals may lack data, so such a tensor keeps its floor. Whitened noise would only scale the
-// moments of a lone patient, which have rank one (journal/bug-second-moments-leak.md).
+// element off their diagonals may lack data, so such a tensor keeps its floor.
 func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 	rank := len(tensor.Shape)
 	if rank < 2 || tensor.CountElements() > maxCovarianceElementCount {
@@ -77,7 +81,7 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 		return nil
 	}
 	differences, trained := tensor.loadAllDifferences()
-	result := &whitening{isMatrix: true}
+	result := &whitening{isMatrix: true, decompositions: map[int]*rankOneDecomposition{}}
 	for start := 0; start < len(trained); start += order * order {
 		difference := squareMatrix{order, differences[start:][:order*order]}
 		covariance := squareMatrix{order, trained[start:][:order*order]}
@@ -87,8 +91,15 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 			}
 		}
 		factor, isPositiveDefinite := covariance.computeCholeskyFactor()
-		if !isPositiveDefinite || covariance.hasLowRankOffDiagonal() && !covariance.hasSampleCovariances() {
+		if !isPositiveDefinite {
 			return nil
+		}
+		if covariance.hasLowRankOffDiagonal() && !covariance.hasSampleCovariances() {
+			decomposition := covariance.decomposeRankOne(difference, noiseRatio)
+			if decomposition == nil {
+				return nil
+			}
+			result.decompositions[len(result.factors)] = decomposition
 		}
 		maxSpreads := covariance.computeMaxSpreads(factor, difference)
 		factor.solveRows(difference.values)
@@ -212,7 +223,11 @@ func (whitening *whitening) drawNoise(source *noiseSource) (noise []float64) {
 		if whitening.isMatrix {
 			whitened = symmetrizeNoise(squareMatrix{factor.order, whitened}, squareMatrix{factor.order, variances})
 		}
-		noise = append(noise, factor.transformPart(whitened)...)
+		if decomposition := whitening.decompositions[partIndex]; decomposition != nil {
+			noise = append(noise, decomposition.drawNoise(whitened, source)...)
+		} else {
+			noise = append(noise, factor.transformPart(whitened)...)
+		}
 	}
 	return noise
 }
@@ -247,6 +262,9 @@ func (whitening *whitening) computeVariances() (variances []float64) {
 				row, column := index/factor.order, index%factor.order
 				part[index] *= 1 + value*value/(covariance.getRow(row)[row]*covariance.getRow(column)[column])
 			}
+		}
+		if decomposition := whitening.decompositions[partIndex]; decomposition != nil {
+			decomposition.addMeanSquares(part)
 		}
 		variances = append(variances, part...)
 	}
