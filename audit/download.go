@@ -148,7 +148,7 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 	witnessed, unprovenError := requirement.findEndedEpochFork(syncer.verifier, tree)
 	witnessed = cmp.Or(witnessed, tree.findForkedSource(requirement.listCurrentHeads(syncer.verifier)))
 	if witnessed != nil {
-		return errors.Join(syncer.saveConflict(ErrFork, witnessed, source), syncer.file.Truncate(syncer.tailOffset))
+		return errors.Join(syncer.saveConflict(ErrFork, witnessed, source), syncer.truncateEntries(syncer.tailOffset))
 	}
 	if forked := tree.findForkedSource(syncer.sources); forked != nil {
 		return errors.Join(syncer.saveConflict(ErrFork, source, forked), syncer.truncateEntries(syncer.tailOffset))

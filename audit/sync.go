@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -38,7 +39,7 @@ type SyncResult struct {
 //
 // The checkpoint only moves forward. An older one is ignored if another validator is up to date, and is otherwise
 // a *ConflictError, as is any checkpoint of another history.
-func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncOptions) (*SyncResult, error) {
+func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncOptions) (_ *SyncResult, err error) {
 	key, err := keyfile.LoadIdentity(options.KeyDirectory)
 	if err != nil {
 		return nil, err
@@ -51,6 +52,11 @@ func Sync(ctx context.Context, genesis *Genesis, directory string, options SyncO
 		return nil, err
 	}
 	defer local.close()
+	defer func() {
+		if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && local.hasMarker {
+			err = errors.Join(err, local.moveUnverifiedTail(ctx, conflict.EvidenceDirectory))
+		}
+	}()
 	trust := submission.NewTrustFromVerifier(local.trusted, genesis.parsed.Membership.Hospitals)
 	sources, err := local.pollSources(ctx, trust, key, options.Validators)
 	if err != nil {

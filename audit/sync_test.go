@@ -149,3 +149,27 @@ func TestSyncSelectsValidatorsAndNeedsEnrolledKey(t *testing.T) {
 	_, err = fixture.syncLog(t)
 	requireError(t, err, nil, "no validator served the log")
 }
+
+func TestConflictAfterAnInterruptionLeavesAValidCopy(t *testing.T) {
+	fixture := newSyncFixture(t)
+	previous := newTestLog(fixture.genesis).publishRound(0)
+	local := previous.cloneLog().publishRound(1)
+	lost := local.cloneLog().publishRound(2, 3)
+	fixture.serveLogs(local)
+	fixture.requireSync(t, local)
+	partial := lost.entries[:len(lost.entries)-2]
+	fixture.validators[0].serveLog(lost, partial)
+	_, err := fixture.syncLog(t)
+	requireError(t, err, nil, "no validator served the log")
+	fixture.serveLogs(previous)
+	for range 2 {
+		_, err = fixture.syncLog(t)
+		requireError(t, err, ErrRollback, "lost entries")
+		fixture.requireCopy(t, local)
+		conflict, _ := errors.AsType[*ConflictError](err)
+		actual := readTestFile(t, conflict.EvidenceDirectory, "unverified.jsonl")
+		if expected := joinLines(partial[len(local.entries):]); !slices.Equal(actual, expected) {
+			t.Errorf("the saved tail is %q, expected %q", actual, expected)
+		}
+	}
+}

@@ -245,6 +245,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator fetched the initial model while it wrote its own copy](bug-initial-model-fetched-during-its-write.md) | |
 | [`genesis install` kept a file with abandoned epochs](bug-install-keeps-abandoned-epochs.md) | |
 | [A batch that a restart interrupted kept its slot](bug-interrupted-batch-keeps-its-slot.md) | |
+| [An interrupted sync and a conflict left the copy unusable](bug-interrupted-sync-before-a-conflict.md) | |
 | [An interruption or a dead loader worker broke a trainer for good](bug-interrupted-trainer.md) | |
 | [A workstation never returned to a working gateway that was not ready](bug-isolated-gateway-lockout.md) | |
 | [`workstation join` ignored its flags in an existing directory](bug-join-ignores-flags.md) | |
@@ -254,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An interrupted search of the log remembered a key of a lost round](bug-key-search-keeps-a-lost-key.md) | |
 | [Killed agents left partial files for good](bug-killed-agent-leaves-partial-files.md) | |
 | [Killed backups left partial files for good](bug-killed-backup-leaves-partial-file.md) | |
+| [A killed `encryption apply` left a copy of a share key](bug-killed-encryption-kept-a-share-key.md) | |
 | [One large hospital that dropped out aborted every round](bug-large-hospital-aborts-every-round.md) | |
 | [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |

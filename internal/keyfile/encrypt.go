@@ -45,6 +45,7 @@ func EncryptKeys(keyDirectory string) ([]string, error) {
 		}
 	}
 	for index, path := range paths {
+		durable.RemovePartialFiles(keyDirectory, filepath.Base(path))
 		if err := durable.ReplaceFile(path, ciphertexts[index].Bytes(), 0o600); err != nil {
 			return nil, err
 		}

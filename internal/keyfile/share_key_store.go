@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -27,6 +28,7 @@ func (directory ShareKeyStore) DeleteKey(publicKey escrow.PublicShareKey) error 
 		path := getShareKeyPath(string(directory), number)
 		key, err := loadFile(path, shareKeyType, escrow.DeriveShareKey)
 		if err == nil && key.GetPublicKey() == publicKey {
+			durable.RemovePartialFiles(string(directory), filepath.Base(path))
 			err = os.Remove(path)
 		}
 		if err != nil {
@@ -42,6 +44,7 @@ func (directory ShareKeyStore) DeleteAllKeys() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	durable.RemovePartialFiles(string(directory), "share-*.key")
 	for _, number := range numbers {
 		err = errors.Join(err, durable.RemoveFile(getShareKeyPath(string(directory), number)))
 	}
