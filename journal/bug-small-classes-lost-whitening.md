@@ -6,7 +6,7 @@
 
 | Patients of one class at one or all sites | 275925f | Always whitened | Not up to rank 8 | Now |
 |---|---|---|---|---|
-| 2, a covariance of rank one | 21 to 40 | 0 to 8 | 21 to 38 | 2 to 10, without a network |
+| 2, a covariance of rank one | 21 to 40 | 0 to 8 | 21 to 38 | 1 to 11 |
 | 5 | 18 to 39 | 1 to 3 | 17 to 35 | 1 to 3 |
 
 **Cause.** One matrix with a rank of at most 8 off the diagonal gave its whole tensor independent noise, which exceeds the small eigenvalues.
