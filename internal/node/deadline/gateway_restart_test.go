@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -62,6 +63,33 @@ func TestOnlyAGatewayThatCrashesNearTheDeadlineIsAwaited(t *testing.T) {
 		cluster.WaitUntil("round 2", func() bool { return cluster.Validators[0].Node.GetStatus().Round == 2 })
 		if actual := cluster.GetTime().Sub(deadline); actual < expected || actual > expected+time.Second {
 			t.Errorf("crashOffset=%v: the round ends %v after the deadline, expected %v", crashOffset, actual, expected)
+		}
+	}
+}
+
+func TestUploadIsRepeatedAtAGatewayThatRestartsLateOrCrashesEarly(t *testing.T) {
+	const issue = "a crash around the deadline costs the round at a gateway without a standby"
+	for name, index := range map[string]int{"validator": 2, "member": outageValidatorCount} {
+		for _, times := range []struct{ crashOffset, downtime time.Duration }{
+			{250 * time.Millisecond, 9 * time.Second}, {-6 * time.Second, 7 * time.Second},
+		} {
+			t.Run(fmt.Sprint(name, times), func(t *testing.T) {
+				t.Parallel()
+				cluster := newOutageCluster(t)
+				punctual := cluster.active[index]
+				cluster.crashGateway(punctual, times.crashOffset)
+				cluster.RunFor(times.downtime)
+				punctual.Home.Start()
+				cluster.RunFor(2 * time.Second)
+				punctual.StartUpload(punctual.Home)
+				cluster.WaitForResponses(punctual)
+				knownissue.ExpectFailure(t, issue, func() error {
+					if refusal := punctual.Response.Refusal; refusal != nil {
+						return fmt.Errorf("the refusal is %s, expected a receipt", refusal.Code)
+					}
+					return nil
+				})
+			})
 		}
 	}
 }
