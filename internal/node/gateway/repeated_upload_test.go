@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // crashGatewayAtOffset stops validator 0 at offset after the upload deadline, while it holds an update. It returns
@@ -132,6 +133,48 @@ func TestRepeatedUploadIsCreditedAfterASilentFailureOnASlowLink(t *testing.T) {
 		cluster.RunFor(transport.DefaultSilenceTimeout)
 		own[0].StartUpload(own[0].Home)
 		cluster.WaitForResponses(own[0])
+		if refusal := own[0].Response.Refusal; refusal != nil {
+			return fmt.Errorf("the refusal is %s, expected a receipt", refusal.Code)
+		}
+		return nil
+	})
+}
+
+// repeatUploadsOnASlowLink returns three workstations that have repeated their uploads when only one batch fits the
+// grace period. The last countersigns after lastDelay, or never if that is negative.
+func repeatUploadsOnASlowLink(t *testing.T, lastDelay time.Duration) (*nodetest.Cluster, []*nodetest.Workstation) {
+	const batchTime = 8 * time.Second
+	cluster, own := crashGatewayAtOffset(t, 3, 300*time.Millisecond)
+	standby := own[0].Home
+	standby.LinkRates.Send = computeRate(batchTime)
+	// The shards of a rebuilt batch replace those of the canceled draft on the link.
+	var arrivalTime time.Duration
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		kind := envelope.Message.Kind
+		if envelope.From != standby.Index || kind != wire.KindShardDelivery && kind != wire.KindShardProbe {
+			return
+		}
+		if len(envelope.Message.Body) > 0 {
+			arrivalTime = cluster.Elapsed + batchTime
+		}
+		envelope.Delay = max(0, arrivalTime-cluster.Elapsed) + nodetest.Latency
+	}
+	own[0].StartUpload(standby)
+	own[1].StartUpload(standby)
+	startDelayedUpload(cluster, own[2], func(int) time.Duration { return lastDelay })
+	return cluster, own
+}
+
+func TestSlowColleagueIsCreditedInAFailoverOnASlowLink(t *testing.T) {
+	cluster, own := repeatUploadsOnASlowLink(t, 2*time.Second)
+	cluster.RequireSuccess(own...)
+}
+
+// When the last rebuilt batch that fits must start, the standby cannot tell this case from the previous test's.
+func TestSilentColleagueCostsNoCreditInAFailoverOnASlowLink(t *testing.T) {
+	cluster, own := repeatUploadsOnASlowLink(t, -1)
+	cluster.WaitForResponses(own[0])
+	knownissue.ExpectFailure(t, "silent colleagues cost the round in a failover on a slow link", func() error {
 		if refusal := own[0].Response.Refusal; refusal != nil {
 			return fmt.Errorf("the refusal is %s, expected a receipt", refusal.Code)
 		}

@@ -102,6 +102,19 @@ func (endpoint *Endpoint) Send(
 	}
 }
 
+// CancelTransfers cancels all queued messages for to. Chunks that have entered a socket still arrive.
+func (endpoint *Endpoint) CancelTransfers(to *Endpoint) {
+	for _, opened := range endpoint.getPeer(to).connections {
+		if opened == nil {
+			continue
+		}
+		for _, queued := range opened.queue {
+			queued.isCanceled = true
+		}
+		opened.advanceQueue()
+	}
+}
+
 func (endpoint *Endpoint) getConnection(to *Endpoint, lane wire.Lane) *connection {
 	target := endpoint.getPeer(to)
 	if target.connections[lane] == nil {

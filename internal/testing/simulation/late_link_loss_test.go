@@ -160,12 +160,12 @@ func TestStandbyServesAfterALinkLossInTheGracePeriod(t *testing.T) {
 }
 
 // checkCreditBesideSilentColleagues lets only the first of the hospital's three workstations countersign.
-func checkCreditBesideSilentColleagues(t *testing.T, linkBitsPerSecond int) error {
+func checkCreditBesideSilentColleagues(t *testing.T, linkBitsPerSecond int, cancelsTransfers bool) error {
 	t.Helper()
 	const expected = workstationsPerRound - 2
 	for seed := range uint64(5) {
 		schedule := newFailureAfterDeadlineSchedule(simulation.FaultCrash)
-		schedule.Seed = seed
+		schedule.Seed, schedule.CancelsTransfersOnCrash = seed, cancelsTransfers
 		hospital := &schedule.Hospitals[standbyHospital]
 		hospital.LinkBytesPerSecond, hospital.CountersignInterval = linkBitsPerSecond/8, time.Minute
 		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
@@ -177,9 +177,11 @@ func checkCreditBesideSilentColleagues(t *testing.T, linkBitsPerSecond int) erro
 
 func TestSilentColleaguesCostNoCreditInAFailover(t *testing.T) {
 	t.Parallel()
-	if err := checkCreditBesideSilentColleagues(t, 100_000_000); err != nil {
+	if err := checkCreditBesideSilentColleagues(t, 100_000_000, false); err != nil {
 		t.Error(err)
 	}
-	knownissue.ExpectFailure(t, "silent colleagues cost the round in a failover on a slow link",
-		func() error { return checkCreditBesideSilentColleagues(t, 16_000_000) })
+	// This link has no capacity for the shards that the crashed process had queued.
+	if err := checkCreditBesideSilentColleagues(t, 16_000_000, true); err != nil {
+		t.Error(err)
+	}
 }

@@ -171,6 +171,11 @@ func (validator *validator) crash() {
 	world.result.Counts["unsynced writes lost"] += unsyncedCount - keptCount
 	validator.disk.CrashKeeping(keptCount)
 	validator.running = nil
+	if world.schedule.CancelsTransfersOnCrash {
+		for _, peer := range world.listMachines() {
+			validator.getEndpoint().CancelTransfers(peer.getEndpoint())
+		}
+	}
 }
 
 // isResponsive reports whether the process is alive and not paused.
