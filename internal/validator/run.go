@@ -142,8 +142,13 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 func runNode(
 	ctx context.Context, options Options, settings config.Config, nodeConfig node.Config, disk *store.Disk,
 ) error {
-	loop, logger := newEventLoop(ctx), nodeConfig.Logger
+	loop, logger := newEventLoop(context.WithoutCancel(ctx)), nodeConfig.Logger
 	defer loop.stop(nil)
+	shutdown := &shutdownDelay{
+		directory: options.Directory, listenAddress: settings.ListenAddress,
+		self: nodeConfig.Key.GetPublicKey(), logger: logger,
+	}
+	loop.goroutines.Go(func() { shutdown.stopLoopAfter(ctx, loop) })
 	var core node.Core // Only the loop uses it.
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	// Messages have their own spool, so that faulty members cannot use up the files for updates.
@@ -197,6 +202,7 @@ func runNode(
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
 	nodeConfig.SetAccess = func(access *node.Access) {
+		shutdown.recordAddress(access)
 		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
