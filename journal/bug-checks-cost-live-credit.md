@@ -7,4 +7,4 @@
   In one rerun, with rounds of about 3 s, the member lost 4 of the first 10 rounds and none of the next 15. Without any checks, the trial had lost 3 rounds.
 - **Tests.** `TestChecksOfAHospitalDoNotFillASlowLink`, `TestFailedCheckDelaysAllChecksAndIsRetried`.
 - **Cost.** Rounds stay `unknown` for longer on a slow link, and a check that times out delays the others by 33 minutes.
-  A gateway still gives current rounds no priority over checks.
+  The remaining losses had [other causes](bug-proofs-of-absence-fill-a-members-link.md).

@@ -130,6 +130,10 @@ func (attempt *attempt) recordFailure(now time.Time, err error) {
 		return
 	}
 	pool.releaseConnection(attempt.target, attempt.connection, attempt.callFailure)
+	if errors.Is(attempt.callFailure, context.DeadlineExceeded) {
+		// The gateway has answered, and only its proof is slow. A search for its replacement would load the same link.
+		pool.failures[attempt.target] = nil
+	}
 	attempt.state.FinishWithRefusal(now, *refusal)
 }
 

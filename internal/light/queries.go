@@ -144,9 +144,16 @@ func (reader *reader) readEntries(start, end int64) *answer {
 	// About 80 KB fit a member's share of a validator's memory.
 	const pageEntryCount = 128
 	request := protocol.Request{Operation: protocol.GetProvenEntries, Start: start, End: min(end, start+pageEntryCount)}
-	return reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
+	if entries := reader.pages.findEntries(request.Start, request.End); entries != nil {
+		return &answer{Response: protocol.Response{Entries: entries}}
+	}
+	fetched := reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
 		return nil, verifyEntries(trust.GetVerifier(), response, request)
 	})
+	if fetched != nil && fetched.Refusal == nil {
+		reader.pages.addEntries(start, fetched.Entries)
+	}
+	return fetched
 }
 
 // verifyEntries requires that the entries of response lead from the frontier at request.Start to a certified prefix.

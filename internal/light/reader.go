@@ -54,6 +54,7 @@ type reader struct {
 	lookups map[wire.Digest]*lookup
 	needed  []*lookup
 	sources sourceOrder
+	pages   pageCache
 	// isPrefetching is set in an update in which the round's model is missing and no client waits for it.
 	isPrefetching bool
 }
@@ -65,6 +66,8 @@ type lookup struct {
 	answer  *answer
 	// startedAt is when the fetch began, and readAt is the time of the last read.
 	startedAt, readAt time.Time
+	// queuedAt is when the fetch began or a background lookup last had its turn.
+	queuedAt time.Time
 	// firstSource is the validator with which the fetch began, or zero.
 	firstSource identity.PublicKey
 	// isChecking marks the validators whose answer a worker has.
@@ -106,7 +109,7 @@ func (reader *reader) read(asked query) *answer {
 	}
 	found.readAt = now
 	if found.answer == nil && found.startedAt.IsZero() {
-		found.startedAt = now
+		found.startedAt, found.queuedAt = now, now
 		found.firstSource = identity.PublicKey{}
 		reader.light.updates.Request(0)
 	}
@@ -120,11 +123,11 @@ func (reader *reader) read(asked query) *answer {
 func (reader *reader) update() {
 	var items []transfer.Item
 	for _, needed := range reader.needed {
-		if needed.answer == nil {
+		if needed.answer == nil && !needed.isBackground() {
 			items = append(items, reader.newItem(needed))
 		}
 	}
-	reader.fetcher.Update(items...)
+	reader.fetcher.Update(append(items, reader.listBackgroundItems()...)...)
 	now := reader.light.Host.Now()
 	for id, held := range reader.lookups {
 		if held.isSingleUse && held.answer != nil {
