@@ -67,7 +67,7 @@ func (light *Node) isDeliveringCheckIns() bool {
 	return roles != nil && roles.view.Phase == protocol.PhaseCheckIn && roles.gateway != nil && roles.gateway.IsBusy()
 }
 
-// selectBackgroundLookup returns the one background lookup that may ask a validator in this update. It returns nil while
+// selectBackgroundLookup returns the one background lookup that may ask a validator in this update, or nil while
 // check-ins need the link, or the answer to another is awaited. They take turns, so one that is never answered blocks
 // no other.
 func (reader *reader) selectBackgroundLookup() (selected *lookup) {

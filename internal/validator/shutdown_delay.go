@@ -11,7 +11,7 @@ import (
 	"tavora.example/fedledger/internal/node"
 )
 
-// addressHandoverTime covers an agent's wait for a receipt, or its longest backoff, and then its request for an opening.
+// addressHandoverTime covers an agent's wait for a receipt, or its longest backoff, and its request for an opening.
 const addressHandoverTime = 5 * time.Second
 
 // shutdownDelay keeps a gateway that is moving at its old address until its workstations have fetched the opening that

@@ -28,7 +28,7 @@ type Schedule struct {
 	MaxLatency, MaxJobDuration time.Duration
 	// BodyScale, if not 0, makes the links treat the model as that many times larger, and pace bulk messages.
 	BodyScale int
-	// CancelsTransfersOnCrash discards the bulk messages that a crashed process has queued. Otherwise they still use its
+	// CancelsTransfersOnCrash discards bulk messages that a crashed process has queued. Otherwise they still use its
 	// link and arrive, as if a buffer outside the process held them.
 	CancelsTransfersOnCrash bool
 	// WorkstationFaultRate is the probability that a workstation misbehaves in a round.
