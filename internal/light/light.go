@@ -178,7 +178,7 @@ func (light *Node) enterRound(fetched *answer) {
 	self := identity.GatewayIndex(index)
 	view := round.NewHospitalView(&opening.Opening, self.GetHospital(), first.Enrollment)
 	light.roles = &roles{
-		light: light, self: self, opening: fetched, view: view, eventCount: 1, audit: newEventAudit(first),
+		light: light, self: self, opening: fetched, view: view, eventCount: 1, audit: light.newEventAudit(view, first),
 	}
 	light.context = view.Context
 	light.access = nil

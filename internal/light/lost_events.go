@@ -2,6 +2,7 @@ package light
 
 import (
 	"maps"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
@@ -14,34 +15,55 @@ import (
 // certifies those before the roster, so the gateway cannot prove the loss. It follows the round again from its first
 // event, which costs only repeated check-ins if the validators have lost nothing.
 
+// reorderWindow is for how long after a heartbeat one with fewer events counts as reordered. A validator that has lost
+// the events denies them again in its next heartbeat.
+const reorderWindow = peers.BusyInterval / 2
+
 // eventAudit tracks the validators that deny an applied event of the round.
 type eventAudit struct {
 	enrollment *round.Enrollment
 	// digests holds the hash of each applied event, by its index in the round.
 	digests []wire.Digest
 	denying map[identity.PublicKey]bool
+	claims  map[identity.PublicKey]eventClaim
 	// hasDiscardedEvents is set once the gateway has returned to the first event.
 	hasDiscardedEvents bool
 }
 
-func newEventAudit(first *round.Event) eventAudit {
+// eventClaim is the largest event count in a validator's heartbeats of the round, and when it first arrived.
+type eventClaim struct {
+	eventCount uint64
+	receivedAt time.Time
+}
+
+func (light *Node) newEventAudit(view *round.HospitalView, first *round.Event) eventAudit {
+	claims := map[identity.PublicKey]eventClaim{}
+	for _, key := range view.Committee.Keys {
+		if status := light.peers.GetStatus(key); status.Round == view.Domain.Round {
+			claims[key] = eventClaim{status.Height, light.Host.Now()}
+		}
+	}
 	return eventAudit{
 		enrollment: first.Enrollment, digests: []wire.Digest{hashEvent(first)}, denying: map[identity.PublicKey]bool{},
+		claims: claims,
 	}
 }
 
 func hashEvent(event *round.Event) wire.Digest { return wire.HashBytes(wire.Encode(event)) }
 
-// auditStatus counts a heartbeat that withdraws events of the previous one. That of a lagging validator withdraws none.
-func (roles *roles) auditStatus(from identity.PublicKey, previous, status peers.Status) {
-	roundNumber := roles.view.Domain.Round
-	countEvents := func(stated peers.Status) uint64 {
-		if stated.Round < roundNumber {
-			return 1
-		}
-		return min(max(1, stated.Height), roles.eventCount)
+// auditStatus counts a heartbeat that withdraws events of an earlier one. That of a lagging validator withdraws none.
+func (roles *roles) auditStatus(from identity.PublicKey, status peers.Status) {
+	now := roles.light.Host.Now()
+	eventCount := max(1, status.Height)
+	if status.Round < roles.view.Domain.Round {
+		eventCount = 1
 	}
-	if previous.Round == roundNumber && status.Round <= roundNumber && countEvents(status) < countEvents(previous) {
+	switch claim := roles.audit.claims[from]; {
+	case status.Round > roles.view.Domain.Round:
+	case eventCount > claim.eventCount:
+		roles.audit.claims[from] = eventClaim{eventCount, now}
+	case eventCount < min(claim.eventCount, roles.eventCount) &&
+		now.Sub(claim.receivedAt) >= roles.light.TimeoutFactor.Scale(reorderWindow):
 		roles.recordDenial(from)
 	}
 }
@@ -82,6 +104,8 @@ func (roles *roles) discardDeniedEvents() {
 	roles.audit.digests = roles.audit.digests[:1]
 	roles.audit.hasDiscardedEvents = true
 	clear(roles.audit.denying)
+	clear(roles.audit.claims)
+	light.heartbeats = peers.Schedule{} // The heartbeat of this update makes the validators resend their events.
 	maps.DeleteFunc(light.follower.reports, func(_ identity.PublicKey, stated *report) bool {
 		return stated.Round == view.Domain.Round
 	})

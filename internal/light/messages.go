@@ -92,7 +92,7 @@ func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status
 	wasConnected := light.peers.IsConnected(from)
 	light.peers.Record(from, status)
 	if light.roles != nil {
-		light.roles.auditStatus(from, previous, status)
+		light.roles.auditStatus(from, status)
 	}
 	if !wasConnected {
 		light.sendStatus(from, light.getPeerStatus())

@@ -27,6 +27,8 @@ type lightSchedule struct {
 	height   uint64
 	// eventCounts holds, for each gateway, the number of events at its last heartbeat.
 	eventCounts map[identity.PublicKey]int
+	// hasResent marks the gateways whose events were resent at position, which bounds the cost of a faulty one.
+	hasResent map[identity.PublicKey]bool
 }
 
 type lightPosition struct {
@@ -43,6 +45,7 @@ func (schedule *lightSchedule) selectRecipients(
 	position := lightPosition{intervalStart.UnixNano(), status.Round, status.Phase, status.Remaining != 0, status.IsDue}
 	if position != schedule.position {
 		schedule.eventCounts = map[identity.PublicKey]int{}
+		clear(schedule.hasResent)
 	} else if schedule.height == state.Height {
 		return nil
 	}
@@ -89,6 +92,23 @@ func (sender *heartbeatSender) sendEvents(key identity.PublicKey, status peers.S
 		report.Events = events[report.Start:]
 		sender.Host.Send(key, wire.NewMessage(wire.KindEvents, report))
 	}
+}
+
+// resendDiscardedEvents answers a light gateway whose heartbeat, status, states only the first event of the round. It
+// may have discarded the others, and serves no roster until it has them again.
+func (sender *heartbeatSender) resendDiscardedEvents(key identity.PublicKey, status peers.Status) {
+	state, schedule := sender.state, &sender.lightHeartbeats
+	if status.Round != state.Domain.Round || status.Height != 1 || schedule.hasResent[key] {
+		return
+	}
+	if gateway, _ := state.FindGateway(key); len(state.ListEvents(gateway.GetHospital())) <= 1 {
+		return
+	}
+	if schedule.hasResent == nil {
+		schedule.hasResent = map[identity.PublicKey]bool{}
+	}
+	schedule.hasResent[key] = true
+	sender.sendStatus(key)
 }
 
 // forgetRemovedGateways bounds the memory that a hospital can fill by enrolling a new key in each round.

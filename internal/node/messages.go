@@ -124,6 +124,8 @@ func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status)
 	}
 	if !node.access.IsLightPeer(from) {
 		node.ledger.NotePeer(from, status.Epoch, status.Height)
+	} else if wasConnected {
+		node.heartbeats.resendDiscardedEvents(from, status)
 	}
 	if status.IsDue != previous.IsDue || status.IsBusy != previous.IsBusy ||
 		status.HasExpired() != previous.HasExpired() {
