@@ -6,6 +6,6 @@
 
 **Cause.** The package assumed that each tensor has a storage that holds its values.
 
-**Fix.** Such tensors are materialized before they are stored, and share no storage when ties are matched. A COO buffer is loaded as a sparse tensor.
+**Fix.** Such tensors are materialized before they are stored, and share no storage when ties are matched. A sparse buffer is loaded in its own layout; the first fix covered only COO, which a second trial showed.
 
 **Test.** `test_lazy_network_loads_the_model`, `test_sparse_and_conjugate_buffers_survive_a_task` and `test_conjugate_view_is_not_tied_to_its_source` failed before.

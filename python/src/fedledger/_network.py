@@ -36,9 +36,19 @@ def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module")
             "unchanged; `--tensor PATTERN=kept` saves their upload",
             stacklevel=3,
         )
-    state_dict = copy_to_state_dict(loaded)
-    state_dict |= {name: state_dict[name].to_sparse(own[name].sparse_dim()) for name in loaded if own[name].is_sparse}
+    state_dict = {name: _convert_layout(tensor, own[name]) for name, tensor in copy_to_state_dict(loaded).items()}
     return NetworkMatch(state_dict | views, frozenset(views), unused)
+
+
+def _convert_layout(tensor: "torch.Tensor", target: "torch.Tensor") -> "torch.Tensor":
+    """Return the dense `tensor` in the layout of `target`, which `load_state_dict` requires."""
+    import torch
+
+    if target.layout == torch.strided:
+        return tensor
+    has_blocks = target.layout in (torch.sparse_bsr, torch.sparse_bsc)
+    blocksize = target.values().shape[-2 - target.dense_dim() :][:2] if has_blocks else None
+    return tensor.to_sparse(layout=target.layout, blocksize=blocksize, dense_dim=target.dense_dim())
 
 
 def _identify_storage(tensor: "torch.Tensor") -> object:

@@ -134,11 +134,19 @@ def test_lazy_network_loads_the_model(tmp_path: Path) -> None:
     torch.testing.assert_close(network.state_dict(), expected, rtol=0, atol=0)
 
 
-@pytest.mark.parametrize("tensor", [torch.eye(3).to_sparse(), torch.tensor([1 + 2j]).conj()])
+@pytest.mark.parametrize(
+    "tensor",
+    [
+        torch.eye(3).to_sparse(),
+        torch.eye(3).to_sparse_csr(),
+        torch.eye(4).to_sparse_bsr(2),
+        torch.tensor([1 + 2j]).conj(),
+    ],
+)
 def test_sparse_and_conjugate_buffers_survive_a_task(tensor: torch.Tensor, tmp_path: Path) -> None:
     fedledger.save_model({"buffer": tensor}, tmp_path / "model")
     network = torch.nn.Module()
-    network.register_buffer("buffer", torch.zeros_like(tensor).conj())
+    network.register_buffer("buffer", (2 * tensor).conj())
     task = create_task(tmp_path / "model", tmp_path / "trained")
     network.load_state_dict(task.get_state_dict(network))
     task.send(network.state_dict(), sample_count=1)
