@@ -29,6 +29,8 @@ type roundTimes struct {
 	isOrdered map[wire.Digest]bool
 	// investigatedAt is the end of the investigation of the previous round.
 	investigatedAt time.Duration
+	// staggeredUntil is the end of the last delay of a countersignature.
+	staggeredUntil time.Duration
 }
 
 func (world *world) recordPhaseTime(phase protocol.Phase) {

@@ -155,8 +155,9 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 
 // checkProgress runs each second. previousEventCount is the number of events at its previous run.
 func (world *world) checkProgress(previousEventCount int) {
-	if len(world.activeFaults) == 0 && world.Elapsed-world.progressAt > progressTimeout {
-		world.fail("no progress for %v without a fault:%s", progressTimeout, world.describeValidators())
+	timeout := progressTimeout + world.computeOverloadDelay()
+	if len(world.activeFaults) == 0 && world.Elapsed-world.progressAt > timeout {
+		world.fail("no progress for %v without a fault:%s", timeout, world.describeValidators())
 	}
 	world.checkCloseBound()
 	eventCount := world.EventCount

@@ -56,9 +56,9 @@ func (current *participation) staggerCountersignature(actor *actor) (isSigning b
 	intervalCount := current.getStaggerRank() - current.draftCount
 	if intervalCount <= 0 {
 		actor.count("withheld countersignatures")
-		actor.sleep(time.Duration(actor.schedule.Settings.GracePeriod))
+		current.delayCountersignature(actor, time.Duration(actor.schedule.Settings.GracePeriod))
 		return false
 	}
-	actor.sleep(time.Duration(intervalCount) * current.home.hospital.CountersignInterval)
+	current.delayCountersignature(actor, time.Duration(intervalCount)*current.home.hospital.CountersignInterval)
 	return true
 }
