@@ -268,6 +268,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [Reordered heartbeats made a light gateway discard check-ins](bug-reordered-heartbeats-discard-check-ins.md) | |
+| [The simulator's credit check counted a forger as healthy](bug-credit-check-counted-a-forger-as-healthy.md) | |
 | [The simulator's progress check omitted the overload pause](bug-progress-check-omitted-the-overload-pause.md) | |
 | [A light gateway misses a lost roster](bug-light-gateway-misses-a-lost-roster.md) | |
 | [Behind a light gateway, a round that a replaced key had earned stayed `unknown`](bug-light-gateway-rejects-replaced-key.md) | |

@@ -22,3 +22,11 @@ func TestGrowingConsortiumRefusesEndedEpochs(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheForgersWorkstationIsPromisedNoCredit(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.NewSchedule(1, 4)
+	schedule.RoundCount = 1
+	schedule.Hospitals[3].ForgesHistories = true
+	requireCount(t, runSchedule(t, schedule), "promised credits", 3)
+}

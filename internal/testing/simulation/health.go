@@ -82,6 +82,8 @@ func (world *world) isHealthySince(site *validator, start time.Duration) bool {
 	isDisturbed := func(machine *validator) bool {
 		return machine.getSite() == site && !machine.hospital.IsDown && machine.getHealthyTime() > start
 	}
-	return site.hospital.hasCorrectGateways() && world.schedule.isPermanent(site.index) &&
+	// The heartbeats of a forger state a false round, so no validator waits for its last batch.
+	return site.hospital.hasCorrectGateways() && !site.hospital.ForgesHistories &&
+		world.schedule.isPermanent(site.index) &&
 		world.getQuorumTime() <= start && !slices.ContainsFunc(world.listMachines(), isDisturbed)
 }
