@@ -6,6 +6,8 @@
 - **Cause.** After the recovery timeout, one validator's failure notice makes all others join.
 - **Fix.** A validator without evidence of its own waits for three more timeouts if k+f validators have announced their shard sums and at most f have sent a notice.
 - **Tests.** `deadline.TestSlowLinksAndOneFailureNoticeDoNotFailARound`, `TestAnnouncedSumsGetFourTimeouts` and `TestNoticesBeyondTheFaultLimitEndTheExtendedTimeout`.
+  On real processes, the round failed 820 s after the links slowed without the fix. With it, the round published when they recovered after 900 s.
+  In a run whose links stayed slow, it was still in recovery after 45 minutes. No connection through that run's proxy carried a whole sum, for a reason that was not found.
 - **Cost.** Beyond the fault limit, validators that announce sums and withhold them can delay the failure of a round from 54 minutes to 3.6 hours. An approved pause still ends it after 54.
 
 **Open.** One notice still fails a round whose repairs outlast one timeout, or whose sums outlast four (`TestOneFailureNoticeDoesNotFailARoundAfterFourTimeouts`, expected to fail).
