@@ -368,6 +368,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` told a restored member to run a validator](bug-restored-member-told-to-run-validator.md) | |
 | [Restored validators certified a second history beside a survivor](bug-restored-quorum-forks.md) | |
 | [A restored workstation called credited rounds `absent`](bug-restored-workstation-reports-absent.md) | |
+| [A pause and a resume raised alerts on a healthy ledger](bug-resume-raised-alerts.md) | |
 | [A resumed hospital kept a quota above the limit](bug-resumed-quota-above-the-limit.md) | |
 | [A trainer that had sent its update did not fetch the task of a resumed round](bug-resumed-task-not-fetched.md) | |
 | [Retained models used up the descriptors](bug-retained-files-exhaust-descriptors.md) | |

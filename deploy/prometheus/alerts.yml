@@ -189,7 +189,7 @@ groups:
           fix: Run 'fedledger model history', remove the cause, and run 'fedledger governance propose rollback best'.
 
       - alert: FedledgerModelNotEvaluated
-        expr: fedledger_model_unevaluated_rounds >= 3
+        expr: fedledger_model_unevaluated_rounds >= 3 unless fedledger_paused == 1
         for: 30m
         labels: {severity: warning}
         annotations:

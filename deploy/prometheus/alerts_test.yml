@@ -81,6 +81,7 @@ tests:
       - {series: 'fedledger_model_lasting_drop{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_model_lasting_drop{instance="degraded"}', values: 1x40}
       - {series: 'fedledger_model_unevaluated_rounds{instance="healthy"}', values: 2x40}
+      - {series: 'fedledger_model_unevaluated_rounds{instance="paused"}', values: 3x40}
       - {series: 'fedledger_model_unevaluated_rounds{instance="unevaluated"}', values: 3x40}
       - {series: 'fedledger_paused{instance="dropouts"}', values: 0x40}
       - {series: 'fedledger_paused{instance="losing"}', values: 0x40}

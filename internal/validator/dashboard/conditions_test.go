@@ -173,6 +173,17 @@ func (ledger *testLedger) endPausedRounds() {
 	}
 }
 
+func TestMetricsOfTheLastRoundSkipIdleRounds(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	ledger.status.Rounds[0].CreditedCount = 4
+	ledger.endPausedRounds()
+	ledger.members.IsPaused = false
+	ledger.requireMetrics(t, "fedledger_last_round_published 1", "fedledger_last_round_credited_workstations 4")
+	ledger.endRound(auditlog.OutcomeAborted)
+	ledger.requireMetrics(t, "fedledger_last_round_published 0")
+}
+
 func TestConditionsInBrowser(t *testing.T) {
 	t.Parallel()
 	ctx := browser.Start(t)

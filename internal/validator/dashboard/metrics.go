@@ -3,6 +3,7 @@ package dashboard
 import (
 	"net/http"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,7 +58,7 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addLedgerMetrics(collector.inspection.Status)
 	sink.addResourceMetrics(collector.inspection.Status)
 	sink.addRoundMetrics(collector.inspection)
-	sink.addLastRoundMetrics(collector.inspection.Status.Rounds)
+	sink.addLastRoundMetrics(trimIdleRounds(collector.inspection.Status.Rounds, collector.recent.Results))
 	sink.addNormMetrics(collector.inspection, collector.recent.Results)
 	sink.addEvaluationMetrics(newEvaluationState(collector.inspection), collector.recent.Results)
 	if !collector.inspection.Status.IsLightGateway {
@@ -146,6 +147,16 @@ func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
 		sink.addLabeledGauge("round_workstations", "Workstations in the round in progress.", "state", state,
 			float64(count))
 	}
+}
+
+// trimIdleRounds shortens rounds until findLastRound returns no round that results call idle.
+func trimIdleRounds(rounds []protocol.RoundStatistics, results []roundResult) []protocol.RoundStatistics {
+	for _, result := range slices.Backward(results) {
+		if last := findLastRound(rounds); last != nil && last.Round == result.Round && result.IsIdle {
+			rounds = rounds[:len(rounds)-1]
+		}
+	}
+	return rounds
 }
 
 // addLastRoundMetrics adds nothing before this process has executed the end of a round.
