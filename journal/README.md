@@ -202,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One failed sync of a directory made the validator panic](bug-directory-sync-error-panics.md) | |
 | [One failed read ruined the identity key](bug-discarded-read-errors.md) | |
 | [The disk reserve refused an honest member's batches on an almost empty disk](bug-disk-reserve-refused-honest-members.md) | |
+| [A refusal for low disk space cost a member the round, also after the space was freed](bug-disk-refusal-ends-a-members-round.md) | |
 | [doctor reported faults at a healthy standby](bug-doctor-failed-a-healthy-standby.md) | |
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |

@@ -57,7 +57,8 @@ type DeliveryReply struct {
 	Subject         wire.Digest
 	Acknowledgement *Acknowledgement `cbor:",omitempty"`
 	Refusal         string           `cbor:",omitempty"`
-	// IsMissing answers a DeliveryProbe for a delivery that never arrived.
+	// IsMissing answers a DeliveryProbe for a delivery that never arrived. Beside a Refusal, it states that a later
+	// copy may be accepted.
 	IsMissing bool `cbor:",omitempty"`
 }
 

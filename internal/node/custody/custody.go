@@ -128,7 +128,8 @@ func (custodian *Custodian) reserveSlot(
 		return nil
 	}
 	if err := custodian.checkDiskReserve(account, usage.deliveryCount); err != nil {
-		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
+		reply := protocol.DeliveryReply{Subject: subject, Refusal: err.Error(), IsMissing: true}
+		custodian.sendReply(account.Gateway, reply)
 		return nil
 	}
 	held := &holding{subject: subject, account: account}

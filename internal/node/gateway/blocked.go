@@ -21,7 +21,12 @@ func (deliverer *deliverer) updateBlockage(sealed *bundle) {
 	case sealed.state != bundleBlocked &&
 		now.Sub(outgoing.belowQuorumAt) > deliverer.TimeoutFactor.Scale(responseTimeout):
 		sealed.setState(bundleBlocked)
-		deliverer.members.dropMembers(sealed, deliverer.refuseAsBlocked())
+		response := deliverer.refuseAsBlocked()
+		isTemporary := func(target recipient) bool { return target.isRefusalTemporary }
+		if index := slices.IndexFunc(outgoing.recipients, isTemporary); index >= 0 {
+			response.Refusal.Reason += ": " + outgoing.recipients[index].refusal
+		}
+		deliverer.members.dropMembers(sealed, response)
 	}
 }
 

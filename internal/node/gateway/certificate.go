@@ -19,12 +19,12 @@ type certifier struct {
 	remoteBytes       int
 }
 
-// listAnswers returns the acknowledgements that are not known to be forged, and the reasons of the refusals.
+// listAnswers returns the acknowledgements that are not known to be forged, and the reasons of final refusals.
 func (outgoing *delivery) listAnswers() (acknowledgements []protocol.Acknowledgement, refusals []string) {
 	for _, target := range outgoing.recipients {
 		if target.acknowledgement != nil && !target.isForged {
 			acknowledgements = append(acknowledgements, *target.acknowledgement)
-		} else if target.refusal != "" {
+		} else if target.refusal != "" && !target.isRefusalTemporary {
 			refusals = append(refusals, target.refusal)
 		}
 	}

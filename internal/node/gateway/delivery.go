@@ -42,6 +42,8 @@ type recipient struct {
 	isVerified, isForged bool
 	// refusal is the validator's latest reason.
 	refusal string
+	// isRefusalTemporary is set if the validator may accept a later copy.
+	isRefusalTemporary bool
 }
 
 func (outgoing *delivery) addRecipient(message wire.Message) {
@@ -136,10 +138,11 @@ func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protoco
 		sealed.delivery.disperser.HandleAcknowledgement(int(from))
 		*sender = recipient{acknowledgement: reply.Acknowledgement}
 		gateway.RequestUpdate(0)
-	case reply.IsMissing:
+	case reply.IsMissing && reply.Refusal == "":
 		sealed.delivery.disperser.HandleMissing(int(from))
 	default:
 		sender.refusal = fmt.Sprintf("%.200s", reply.Refusal)
+		sender.isRefusalTemporary = reply.IsMissing
 	}
 	return nil
 }
