@@ -430,6 +430,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
 | [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
+| [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | |
+| [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`validator verify` read only the last `--backup`](bug-verify-ignores-repeated-flag.md) | |

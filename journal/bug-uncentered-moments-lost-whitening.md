@@ -25,4 +25,4 @@ Partly open. **Found by** a model's trial of covariance matrices on real process
 - With small sites, the differences of the means make the integer unit too coarse (`TestSecondMomentsOfUncenteredVitalSignsAreAccurateWithSmallSites`, expected to fail). Six vital signs of 200 patients lose up to 13 points without noise too.
 - Moments that are uncorrelated within the precision of F32, as three vital signs of 50,000 patients can be, are the same input as one patient with a ridge for each feature. They get that patient's noise
   (`TestSecondMomentsOfUncenteredVitalSignsAreNotTakenForALonePatient`, expected to fail). Three of eight such runs lost 5 to 24 points. Before the fix, all of four lost 12 to 18.
-- With balanced labels of ±1, a site's Xᵀy can hold an exact zero, which prevents whitening. One such run lost 55 points, and 33 before the fix. Labels of 0 and 2 gave the table above.
+- With balanced labels of ±1, a site's Xᵀy can hold an exact zero, which prevents whitening (`TestProductsWithLabelsThatSumToZeroAreWhitened`, expected to fail). One such run lost 55 points, and 33 before the fix. Labels of 0 and 2 gave the table above.

@@ -27,24 +27,39 @@ func (matrix squareMatrix) decomposeRankOne(difference squareMatrix, noiseRatio 
 	for index := range vector {
 		vector[index] /= first
 	}
+	return matrix.newRankOneDecomposition(vector, difference, noiseRatio)
+}
+
+// newRankOneDecomposition returns nil unless matrix - vector·vectorᵀ is positive definite within remainderMargin.
+func (matrix squareMatrix) newRankOneDecomposition(
+	vector []float64, difference squareMatrix, noiseRatio float64,
+) *rankOneDecomposition {
 	remainder := newSquareMatrix(matrix.order)
-	var squaredNorm, squaredDifferenceNorm float64
 	for index, value := range matrix.values {
 		row, column := index/matrix.order, index%matrix.order
 		remainder.values[index] = value - float64(vector[row]*vector[column])
 		if row == column {
 			remainder.values[index] += float64(remainderMargin * value)
-			continue
 		}
-		squaredUnit := matrix.getRow(row)[row] * matrix.getRow(column)[column]
-		squaredNorm += value * value / squaredUnit
-		squaredDifferenceNorm += difference.values[index] * difference.values[index] / squaredUnit
 	}
-	deviation := noiseRatio * math.Sqrt(min(1, squaredDifferenceNorm/squaredNorm))
+	deviation := noiseRatio * matrix.computeRelativeChange(difference)
 	if _, isPositiveDefinite := remainder.computeCholeskyFactor(); !isPositiveDefinite || !isFinite(deviation) {
 		return nil
 	}
 	return &rankOneDecomposition{vector: vector, remainder: remainder, deviation: deviation}
+}
+
+// computeRelativeChange returns the ratio of the standardized norms off the diagonals, up to 1.
+func (matrix squareMatrix) computeRelativeChange(difference squareMatrix) float64 {
+	var squaredNorm, squaredDifferenceNorm float64
+	for index, value := range matrix.values {
+		if row, column := index/matrix.order, index%matrix.order; row != column {
+			squaredUnit := matrix.getRow(row)[row] * matrix.getRow(column)[column]
+			squaredNorm += value * value / squaredUnit
+			squaredDifferenceNorm += difference.values[index] * difference.values[index] / squaredUnit
+		}
+	}
+	return math.Sqrt(min(1, squaredDifferenceNorm/squaredNorm))
 }
 
 // drawNoise returns the change of the matrix by noise on its vector, plus whitenedNoise in the basis of the result.

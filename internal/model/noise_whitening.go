@@ -94,12 +94,21 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 		if !isPositiveDefinite {
 			return nil
 		}
+		minVariance := 0.0
 		if covariance.hasLowRankOffDiagonal() && !covariance.hasSampleCovariances() {
 			decomposition := covariance.decomposeRankOne(difference, noiseRatio)
 			if decomposition == nil {
 				return nil
 			}
 			result.decompositions[len(result.factors)] = decomposition
+		} else if covariance.addsDominantDirection(difference) {
+			decomposition := covariance.decomposeDominantDirection(factor, difference, noiseRatio)
+			if decomposition == nil {
+				return nil
+			}
+			result.decompositions[len(result.factors)] = decomposition
+			// The remainder lacks the prior's part of the direction, which is one whitened unit.
+			minVariance = decomposition.deviation * decomposition.deviation / float64(order)
 		}
 		maxSpreads := covariance.computeMaxSpreads(factor, difference)
 		factor.solveRows(difference.values)
@@ -109,7 +118,7 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 		variances := squareMatrix{order, computeWhitenedVariances(difference.values, spreadSum, noiseRatio)}
 		for index, value := range difference.values {
 			maxVariance := noiseRatio * noiseRatio * (float64(value*value) + maxSpreads[index])
-			variances.values[index] = min(variances.values[index], maxVariance)
+			variances.values[index] = max(minVariance, min(variances.values[index], maxVariance))
 		}
 		if !isFinite(sumValues(variances.values)) {
 			return nil

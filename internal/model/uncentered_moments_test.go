@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -71,4 +72,37 @@ func TestLonePatientHasNoSampleCovariancesUnderAnyRidge(t *testing.T) {
 			t.Fatalf("trial %d: hasSampleCovariances=true, expected false", trial)
 		}
 	}
+}
+
+// checkProductsAreWhitened sends XᵀX and Xᵀy of an intercept and four vital signs, with balanced labels labelMean ± 1.
+func checkProductsAreWhitened(labelMean float64) error {
+	const order, patientCount = 5, 2000
+	means, deviations := [order]float64{1, 7.4, 37, 140, 80}, [order]float64{0, 0.05, 0.5, 3, 12}
+	buildEquations := func(seed uint64, offset float64) []byte {
+		patients := drawNormalValues(rand.New(rand.NewPCG(seed, 1)), patientCount*order)
+		products := make([]float64, order)
+		for index, value := range patients {
+			sign := float64(1 - 2*(index/order%2))
+			patients[index] = means[index%order] + (value+sign/2)*deviations[index%order]
+			products[index%order] += (sign + offset) * patients[index]
+		}
+		matrix := newF32("moments", buildSecondMoments(patients, order, 0)...)
+		matrix.Shape = []int{order, order}
+		return buildFile(nil, matrix, newF32("products", products...))
+	}
+	manifest, global := inferModel(buildEquations(1, labelMean+0.05))
+	trained := buildEquations(2, labelMean)
+	update := requireValue(manifest.parseUpdate(global, trained, newDefaultEncoding(), Weight{1, 4}))
+	if err := update.measureTensors(); err != nil || update.tensors[1].whitening == nil {
+		return errors.Join(err, fmt.Errorf("labelMean=%g: Xᵀy has no whitening, expected one", labelMean))
+	}
+	return nil
+}
+
+func TestProductsWithLabelsThatSumToZeroAreWhitened(t *testing.T) {
+	if err := checkProductsAreWhitened(1); err != nil {
+		t.Error(err)
+	}
+	knownissue.ExpectFailure(t, "an exact zero in Xᵀy is taken for an absent code, which needs independent noise",
+		func() error { return checkProductsAreWhitened(0) })
 }
