@@ -282,6 +282,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Long names in an action blocked every event loop](bug-long-names-in-actions.md) | |
 | [A member with a round trip above 2 s never connected](bug-long-round-trip-never-connects.md) | |
 | [A validator with a long round trip kept its workstations from its standby](bug-long-round-trip-stays-ready.md) | |
+| [Nobody reported a loss that undid validators' keys or addresses](bug-lost-changes-hide-the-loss.md) | |
 | [A credited round was `absent` if its record was the newest and was lost](bug-lost-newest-record.md) | |
 | [A lost result went unreported if the receipt survived](bug-lost-result-not-reported.md) | |
 | [A lost roster stalled a restored consortium, and nobody reported it](bug-lost-roster-stalls-silently.md) | |

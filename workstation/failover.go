@@ -89,6 +89,8 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 		workers.Go(func() { client.watchForRollback(ctx, gateway) })
 	}
 	run = withProofRequest(run)
+	operationCtx := ctx
+	var lostChangesWatch sync.Once
 	answers := make(chan answer, 1)
 	cancelers := map[validator]context.CancelFunc{} // A gateway has one open attempt at most.
 	for ctx.Err() == nil {
@@ -112,6 +114,8 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 				isFinal := attempt.reportEnd(ctx, err)
 				if isFinal {
 					answers <- answer{value, err}
+				} else if options.watchesForRollback {
+					lostChangesWatch.Do(func() { workers.Go(func() { client.watchForLostChanges(operationCtx) }) })
 				}
 			})
 		}

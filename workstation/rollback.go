@@ -3,6 +3,7 @@ package workstation
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -30,6 +33,42 @@ type rollbackState struct {
 
 // watchForRollback checks the status of target from time to time, until ctx ends.
 func (client *Client) watchForRollback(ctx context.Context, target validator) {
+	client.pollForRollback(ctx, func(submission.Progress) *protocol.Status {
+		return client.fetchGatewayStatus(ctx, target)
+	})
+}
+
+// watchForLostChanges is watchForRollback for an operation whose attempts fail. After the loss of a move or an epoch,
+// none may last long enough to be checked.
+func (client *Client) watchForLostChanges(ctx context.Context) {
+	client.pollForRollback(ctx, func(progress submission.Progress) *protocol.Status {
+		if progress.Epoch == membership.FirstEpoch && len(client.trust.GetFormerAddresses()) == 0 {
+			return nil
+		}
+		if status := client.fetchReadyStatus(ctx); status != nil && suggestsRollback(status, progress) {
+			return status
+		}
+		return nil // A random validator must not end the checks of the gateway in use.
+	})
+}
+
+// fetchReadyStatus asks the own validator and then the others in random order, until one is ready. Else it returns nil.
+func (client *Client) fetchReadyStatus(ctx context.Context) *protocol.Status {
+	targets := slices.Clone(client.trust.GetValidators())
+	swapTargets := func(left, right int) { targets[left], targets[right] = targets[right], targets[left] }
+	rand.Shuffle(len(targets), swapTargets)
+	own, _ := client.findOwnValidator()
+	swapTargets(0, max(0, slices.Index(targets, own)))
+	for _, target := range targets {
+		if status := client.fetchGatewayStatus(ctx, target); status != nil && status.IsReady {
+			return status
+		}
+	}
+	return nil
+}
+
+// pollForRollback asks all validators whenever the result of fetchStatus, which may be nil, suggests a rollback.
+func (client *Client) pollForRollback(ctx context.Context, fetchStatus func(submission.Progress) *protocol.Status) {
 	for interval := minRollbackInterval; ; {
 		// The statuses must be later than what they are compared with, and so must the heartbeats in them.
 		progress := client.trust.GetProgress()
@@ -42,7 +81,7 @@ func (client *Client) watchForRollback(ctx context.Context, target validator) {
 			continue
 		}
 		interval = min(2*interval, maxRollbackInterval)
-		status := client.fetchGatewayStatus(ctx, target)
+		status := fetchStatus(progress)
 		switch {
 		case status == nil:
 		case suggestsRollback(status, progress):
@@ -58,7 +97,8 @@ func (client *Client) watchForRollback(ctx context.Context, target validator) {
 
 // suggestsRollback includes a halted light gateway, which stays in the lost round.
 func suggestsRollback(status *protocol.Status, progress submission.Progress) bool {
-	return status.ContinuesWithout(progress.Round, progress.LogSize) || status.IsLightGateway && status.Conflict != ""
+	return status.ContinuesWithout(progress.Round, progress.LogSize) ||
+		submission.ContinuesBeforeEpoch(status, progress.Epoch) || status.IsLightGateway && status.Conflict != ""
 }
 
 // findMemberGateway returns the gateway of the own hospital if that is a member. Once it has halted it refuses every
@@ -68,8 +108,20 @@ func (client *Client) findMemberGateway() (gateway validator, isFound bool) {
 	return own, isKnown && !slices.Contains(client.trust.GetValidators(), own)
 }
 
-// fetchGatewayStatus returns nil if target does not answer.
+// fetchGatewayStatus returns nil if the key of target answers neither at its address nor at a former one.
 func (client *Client) fetchGatewayStatus(ctx context.Context, target validator) *protocol.Status {
+	for _, candidate := range slices.Backward(append(slices.Clone(client.trust.GetFormerAddresses()), target)) {
+		if candidate.Key != target.Key || ctx.Err() != nil {
+			continue
+		}
+		if status := client.fetchStatusAtAddress(ctx, candidate); status != nil {
+			return status
+		}
+	}
+	return nil
+}
+
+func (client *Client) fetchStatusAtAddress(ctx context.Context, target validator) *protocol.Status {
 	ctx, cancel := context.WithTimeout(ctx, client.pool.silenceTimeout)
 	defer cancel()
 	opened, err := client.pool.dial(ctx, target)
@@ -100,10 +152,12 @@ func (client *Client) isRollbackConfirmed(ctx context.Context, progress submissi
 	own, _ := client.findOwnValidator()
 	confirmingCount, relayedCount := 0, 0
 	isOwnGatewayBelieved := true
+	statusesByKey := map[identity.PublicKey]*protocol.Status{}
 	for index, status := range statuses {
 		if status == nil {
 			continue
 		}
+		statusesByKey[gateways[index].Key] = status
 		isConfirming := suggestsRollback(status, progress)
 		if isConfirming && index < len(validators) {
 			confirmingCount++
@@ -114,8 +168,10 @@ func (client *Client) isRollbackConfirmed(ctx context.Context, progress submissi
 			relayedCount = countPeersBehind(status, progress)
 		}
 	}
-	threshold := client.trust.GetVerifier().GetDenialThreshold()
-	return confirmingCount >= threshold || isOwnGatewayBelieved && relayedCount >= threshold
+	verifier := client.trust.GetVerifier()
+	threshold := verifier.GetDenialThreshold()
+	return confirmingCount >= threshold || isOwnGatewayBelieved && relayedCount >= threshold ||
+		verifier.GetEpoch() == progress.Epoch && submission.IsEpochLost(verifier, statusesByKey)
 }
 
 // countPeersBehind counts the connected validators that lack progress according to status. Only a validator knows their

@@ -41,6 +41,9 @@ type Node struct {
 	history  history
 	rollback rollbackDetector
 	slowLink node.SlowLinkDetector
+
+	addressSearch addressSearch
+	lostEpoch     lostEpochDetector
 	// context is that of the latest known round, or of the genesis file. It says who may connect.
 	context *round.Context
 	// laterOpening, if not nil, supplies the validators' addresses until the process has reached its round.
@@ -84,6 +87,7 @@ func (light *Node) Start() error {
 		return err
 	}
 	light.context = saved.context
+	light.addressSearch = addressSearch{former: saved.formerAddresses, selected: map[identity.PublicKey]string{}}
 	light.rollback = rollbackDetector{light: light, checkpoint: saved.checkpoint}
 	light.trust, err = loadTrust(&light.Config, light.peers, saved.savedAt)
 	if err != nil {
@@ -104,6 +108,7 @@ func (light *Node) update() {
 	light.updateRound()
 	light.updateAddresses()
 	light.rollback.update()
+	light.lostEpoch.update(light)
 	light.updateAccess()
 	light.hasQuorum = light.peers.HasQuorum(light.context.Committee)
 	if light.roles != nil {
@@ -180,6 +185,7 @@ func (light *Node) enterRound(fetched *answer) {
 	light.roles = &roles{
 		light: light, self: self, opening: fetched, view: view, eventCount: 1, audit: light.newEventAudit(view, first),
 	}
+	light.addressSearch.former = light.listFormerAddresses(auditlog.ListEpochValidators(opening.Hospitals))
 	light.context = view.Context
 	light.access = nil
 	light.history.beginRound(light.Host.Now(), view, light.endedView)
@@ -188,7 +194,7 @@ func (light *Node) enterRound(fetched *answer) {
 	light.rollback = rollbackDetector{light: light, checkpoint: fetched.Proof.GetCheckpoint()}
 	saveRound(light.Store, roundRecord{
 		UnixMillis: light.Host.Now().UnixMilli(), Opening: &opening.Opening, Enrollment: first.Enrollment,
-		Checkpoint: light.rollback.checkpoint,
+		Checkpoint: light.rollback.checkpoint, FormerAddresses: light.addressSearch.former,
 	})
 	light.Logger.Info("round opened", "round", view.Domain.Round, "epoch", view.Domain.Epoch)
 }
@@ -196,6 +202,7 @@ func (light *Node) enterRound(fetched *answer) {
 // updateAccess passes a changed access to SetAccess.
 func (light *Node) updateAccess() {
 	validators := light.listValidators()
+	light.applyFormerAddresses(validators)
 	if bootstrap := light.BootstrapPeer; bootstrap != nil && light.roles == nil {
 		position := len(validators)
 		if node.IsBootstrapAddressPreferred(light.Host.Now()) {

@@ -41,6 +41,7 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 	case wire.KindQueryAnswer:
 		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.rollback.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
+		light.lostEpoch.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
 	case wire.KindArtifactAnswer:
 		light.models.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)

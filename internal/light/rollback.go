@@ -92,10 +92,15 @@ func (detector *rollbackDetector) handleAnswer(from identity.PublicKey, answer *
 		detector.confirming = append(detector.confirming, from)
 	}
 	if len(detector.confirming) >= light.trust.verifier.GetDenialThreshold() {
-		light.trust.haltOnConflict(&auditlog.Conflict{
-			Reason: fmt.Sprintf("a quorum continues from a log that lacks the certified round %d, its roster "+
-				"or epoch %d", light.context.Domain.Round, committee.Epoch),
-			OwnCheckpoint: detector.checkpoint, OwnEpochs: light.trust.verifier.ListEpochProofs(0),
-		})
+		detector.haltGateway()
 	}
+}
+
+func (detector *rollbackDetector) haltGateway() {
+	light := detector.light
+	light.trust.haltOnConflict(&auditlog.Conflict{
+		Reason: fmt.Sprintf("a quorum continues from a log that lacks the certified round %d, its roster "+
+			"or epoch %d", light.context.Domain.Round, light.trust.verifier.GetEpoch()),
+		OwnCheckpoint: detector.checkpoint, OwnEpochs: light.trust.verifier.ListEpochProofs(0),
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -21,12 +22,15 @@ type roundRecord struct {
 	Enrollment *round.Enrollment
 	// Checkpoint covers the entry of Opening.
 	Checkpoint string `cbor:",omitempty"`
+	// FormerAddresses holds those of the validators of Opening.
+	FormerAddresses []auditlog.EpochValidator `cbor:",omitempty"`
 }
 
 type savedRound struct {
-	context    *round.Context
-	savedAt    time.Time
-	checkpoint string
+	context         *round.Context
+	savedAt         time.Time
+	checkpoint      string
+	formerAddresses []auditlog.EpochValidator
 }
 
 // saveRound syncs the first record, from which other processes read the role of a directory without a role file.
@@ -68,5 +72,5 @@ func loadRound(records store.Store, genesis *membership.Genesis) (*savedRound, e
 			record.Opening.Domain.Ledger, expected)
 	}
 	view := round.NewHospitalView(record.Opening, 0, record.Enrollment)
-	return &savedRound{view.Context, time.UnixMilli(record.UnixMillis), record.Checkpoint}, nil
+	return &savedRound{view.Context, time.UnixMilli(record.UnixMillis), record.Checkpoint, record.FormerAddresses}, nil
 }

@@ -14,6 +14,7 @@ type provenOpening struct {
 
 // Progress is how far a client has verified the ledger. The zero value stands for nothing.
 type Progress struct {
+	Epoch   uint64
 	Round   uint64
 	LogSize int64
 	// Checkpoint certifies LogSize entries.
@@ -24,7 +25,7 @@ type Progress struct {
 func (trust *Trust) GetProgress() Progress {
 	trust.mutex.RLock()
 	defer trust.mutex.RUnlock()
-	progress := Progress{Round: max(trust.opening.round, trust.receipt.Round)}
+	progress := Progress{Epoch: trust.verifier.GetEpoch(), Round: max(trust.opening.round, trust.receipt.Round)}
 	checkpoints := []string{trust.opening.proof.GetCheckpoint(), trust.receipt.Checkpoint, trust.longestCheckpoint}
 	for _, proof := range trust.verifier.ListEpochProofs(trust.verifier.GetEpoch() - 1) {
 		checkpoints = append(checkpoints, proof.GetCheckpoint())

@@ -28,6 +28,8 @@ type Trust struct {
 	standbys   []auditlog.EpochValidator
 	receipt    pinnedReceipt
 	opening    provenOpening
+	// formerAddresses is a result of ListFormerAddresses for validators.
+	formerAddresses []auditlog.EpochValidator
 	// longestCheckpoint is the longest among those of the entries that this process has verified.
 	longestCheckpoint string
 	// revision counts the changes of what MarshalState returns.
@@ -86,7 +88,7 @@ func (trust *Trust) FollowEpochs(proofs []auditlog.Proof) error {
 	trust.verifier = verifier
 	_, validators := verifier.GetEpochStart()
 	trust.standbys = removeDepartedStandbys(trust.standbys, trust.validators, validators)
-	trust.validators = validators
+	trust.setValidators(validators)
 	trust.revision++
 	return nil
 }
@@ -157,7 +159,7 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 	trust.latestRound = entry.Round
 	trust.recordOpening(entry.Round, *response.Proof)
 	if validators := auditlog.ListEpochValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
-		trust.validators = validators
+		trust.setValidators(validators)
 		trust.revision++
 	}
 	if standbys := listStandbys(opening.Hospitals); !slices.Equal(standbys, trust.standbys) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
@@ -34,6 +35,8 @@ type trustState struct {
 	ValidatorEpoch uint64                    `json:"validator_epoch"`
 	Receipt        pinnedReceipt             `json:"receipt,omitzero"`
 	Opening        auditlog.Proof            `json:"opening,omitzero"`
+
+	FormerAddresses []auditlog.EpochValidator `json:"former_addresses,omitempty"`
 }
 
 // pinnedReceipt is a checkpoint that covers a receipt, and which every later checkpoint must extend.
@@ -63,7 +66,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Version: trustStateVersion, Ledger: trust.verifier.GetCommittee().Ledger,
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), Receipt: trust.receipt,
-		Standbys: trust.standbys, Opening: trust.opening.proof,
+		Standbys: trust.standbys, Opening: trust.opening.proof, FormerAddresses: trust.formerAddresses,
 	})), trust.revision
 }
 
@@ -104,9 +107,11 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	defer trust.mutex.Unlock()
 	trust.receipt = state.Receipt
 	trust.standbys = state.Standbys
+	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)
 	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators
 	}
+	trust.formerAddresses = ListFormerAddresses(history, trust.validators)
 	return nil
 }
 

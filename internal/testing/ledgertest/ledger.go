@@ -226,7 +226,18 @@ func (ledger *Ledger) appendResult(outcome string) {
 }
 
 // EndEpoch publishes the current round and opens the next in an epoch in which every validator has a new key.
-func (ledger *Ledger) EndEpoch() {
+func (ledger *Ledger) EndEpoch() { ledger.ReplaceKeysFrom(0) }
+
+// SetAddress moves the hospital at index, from the next round on.
+func (ledger *Ledger) SetAddress(index int, address string) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	ledger.hospitals = slices.Clone(ledger.hospitals)
+	ledger.hospitals[index].Address = address
+}
+
+// ReplaceKeysFrom is EndEpoch, except that the validators before firstIndex keep their keys.
+func (ledger *Ledger) ReplaceKeysFrom(firstIndex int) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	ledger.appendResult(auditlog.OutcomePublished)
@@ -234,10 +245,12 @@ func (ledger *Ledger) EndEpoch() {
 		Header: ledger.getCurrentRound().makeHeader(auditlog.TypeEpoch), Epoch: ledger.committee.Epoch + 1,
 	}
 	ledger.hospitals = slices.Clone(ledger.hospitals)
-	keys := make([]*identity.PrivateKey, len(ledger.hospitals))
+	keys := slices.Clone(ledger.validatorKeys)
 	for index := range ledger.hospitals {
 		hospital := &ledger.hospitals[index]
-		keys[index] = DeriveKey(fmt.Sprintf("%s in epoch %d", hospital.Name, entry.Epoch))
+		if index >= firstIndex {
+			keys[index] = DeriveKey(fmt.Sprintf("%s in epoch %d", hospital.Name, entry.Epoch))
+		}
 		hospital.Key = keys[index].GetPublicKey()
 		entry.Validators = append(entry.Validators, auditlog.EpochValidator{
 			Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key,
