@@ -209,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` succeeded although no validator had the current model](bug-doctor-passes-lost-model.md) | |
 | [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
 | [`doctor` read the frozen ledger of an upgraded standby](bug-doctor-read-a-frozen-ledger.md) | |
+| [`GetModel` of an earlier round made `Mask` fail](bug-earlier-model-evicts-current.md) | |
 | [The runner charged two rounds' egress to one](bug-egress-charged-to-an-earlier-round.md) | |
 | [An emptied or copied quorum released both secrets of a workstation](bug-emptied-quorum-keeps-share-keys.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |

@@ -95,6 +95,9 @@ type Client struct {
 	round       *Round
 	model       []byte
 	modelDigest wire.Digest
+	// retainedModel is that of round if an earlier round has replaced model, so that Mask still finds it.
+	retainedModel  []byte
+	retainedDigest wire.Digest
 }
 
 // NewClient checks config and returns a client. It does not connect until the first call.

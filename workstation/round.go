@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // Round is the workstation's view of one round, with its secrets.
@@ -167,20 +168,33 @@ func (round *Round) SetModel(model []byte) error {
 	if err := submission.VerifyContent("model", model, round.opening.Model); err != nil {
 		return err
 	}
-	round.client.mutex.Lock()
-	defer round.client.mutex.Unlock()
-	round.client.model = model
-	round.client.modelDigest = round.opening.Model
+	client := round.client
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if latestDigest := client.round.opening.Model; latestDigest != round.opening.Model {
+		client.retainedModel, client.retainedDigest = client.findModel(latestDigest), latestDigest
+	} else {
+		client.retainedModel = nil
+	}
+	client.model, client.modelDigest = model, round.opening.Model
 	return nil
 }
 
 func (round *Round) getCachedModel() []byte {
 	round.client.mutex.Lock()
 	defer round.client.mutex.Unlock()
-	if round.client.modelDigest != round.opening.Model {
-		return nil
+	return round.client.findModel(round.opening.Model)
+}
+
+// findModel needs the mutex. It returns nil unless the client holds the model with digest.
+func (client *Client) findModel(digest wire.Digest) []byte {
+	switch digest {
+	case client.modelDigest:
+		return client.model
+	case client.retainedDigest:
+		return client.retainedModel
 	}
-	return round.client.model
+	return nil
 }
 
 // WaitForRoster waits for the end of the check-in phase and verifies that the roster holds this check-in. It costs
