@@ -235,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Flower adapter refused `num-examples` of 10.0](bug-flower-float-sample-count.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
+| [An agent logged its own full disk as a refusal](bug-full-disk-logged-as-refusal.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [After a clipped round, the noise ruined matrices in unequal units](bug-growing-lines-taken-for-static.md) | |

@@ -278,7 +278,8 @@ func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstati
 	})
 }
 
-// retryRefused repeats call until it succeeds or ctx ends. The client itself retries everything but refusals.
+// retryRefused repeats call until it succeeds or ctx ends. The client itself retries everything but refusals
+// and failures to save its trust.
 func retryRefused[T any](ctx context.Context, logger *slog.Logger, call func() (T, error)) (T, error) {
 	for {
 		value, err := call()
@@ -286,7 +287,11 @@ func retryRefused[T any](ctx context.Context, logger *slog.Logger, call func() (
 		if err == nil || isConflict || ctx.Err() != nil {
 			return value, err
 		}
-		logger.Error("validators refuse this workstation", "error", err, "retry_delay", refusalRetryDelay)
+		message := "the agent cannot continue"
+		if _, isRefusal := errors.AsType[*workstation.OutcomeError](err); isRefusal {
+			message = "validators refuse this workstation"
+		}
+		logger.Error(message, "error", err, "retry_delay", refusalRetryDelay)
 		select {
 		case <-time.After(refusalRetryDelay):
 		case <-ctx.Done():
