@@ -410,6 +410,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A standby that had refused an upload as late was not asked again after the validator's crash](bug-standby-refusal-blocks-the-repeated-upload.md) | |
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
 | [A standby split simultaneous repeated uploads into several batches](bug-standby-splits-repeated-uploads.md) | |
+| [A standby splits the repeated uploads after a silent failure](bug-standby-splits-uploads-after-a-silent-failure.md) | |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [Validators that missed a lost close released a workstation's other secret (partly fixed)](bug-survivors-release-the-other-secret.md) | |

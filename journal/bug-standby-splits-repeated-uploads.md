@@ -10,7 +10,7 @@
   With the trial's script, the standby sent one batch and all updates were credited in 4 of 4 such rounds, and in 3 of 3 with a dropout.
 - **Cost.** The batch starts 250 ms later if a workstation has dropped out, and 1 s later if one uploads slowly. That can cost the credit
   of a batch that would have arrived in the last 250 ms or 1 s of the grace period, if the gateway underestimates its time.
-- **Limit.** Uploads that are further apart still cause a second batch. A longer wait would lose the first one on a link that has become slower.
+- **Limit.** Uploads that are [further apart](bug-standby-splits-uploads-after-a-silent-failure.md) still cause a second batch. A longer wait would lose the first one on a link that has become slower.
 - **Tests.** `gateway.TestRepeatedUploadsShareOneBatchAfterTheDeadline`, `TestWaitForRepeatedUploadsIsBounded`,
   `TestRepeatedUploadDelaysNoOrdinaryUpdate`, `TestSixteenFaultyColleaguesCostNoRepeatedUpload` and
   `simulation.TestStandbySendsOneBatchAfterACrashOnASlowLink`.

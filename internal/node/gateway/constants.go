@@ -20,6 +20,9 @@ const (
 	// maxCollectionDelay bounds the wait of a repeated upload for others after the deadline. It is short because the
 	// estimate of the link may be stale, and the batch then needs most of the grace period.
 	maxCollectionDelay = time.Second
+	// minSilentFailoverDelay is the time after the deadline from which a repeated upload may follow a silence timeout.
+	// That is 2 s by the workstation's deadline, which may be earlier than the gateway's.
+	minSilentFailoverDelay = 1500 * time.Millisecond
 	// receiptMargin is added to the time that the gateway states for a receipt. It covers a change of leader, and a
 	// link that is not measured yet or has just become slower.
 	receiptMargin = 30 * time.Second

@@ -30,5 +30,11 @@ func (sealer *sealer) computeCollectionEnd(rule sealingRule, waiting backlog) ti
 	if waiting.arrivingCount > 0 {
 		return end
 	}
-	return getEarlier(end, waiting.lastRequestAt.Add(rule.minPause))
+	pauseStart := waiting.lastRequestAt
+	if _, deadline := sealer.Timer.GetWindow(); waiting.oldestReadyAt.Sub(deadline) >= minSilentFailoverDelay {
+		// Each workstation's silence timeout starts at its last byte, and those are up to one heartbeat interval apart.
+		heartbeatInterval := sealer.TimeoutFactor.Scale(protocol.HeartbeatInterval)
+		pauseStart = getLater(pauseStart, waiting.oldestReadyAt.Add(heartbeatInterval))
+	}
+	return getEarlier(end, pauseStart.Add(rule.minPause))
 }

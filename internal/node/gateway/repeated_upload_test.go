@@ -61,6 +61,61 @@ func TestRepeatedUploadsShareOneBatchAfterTheDeadline(t *testing.T) {
 	}
 }
 
+// repeatTwoUploads returns two workstations that have repeated their uploads at offset after the deadline and interval
+// later. The rest of the grace period has time for only one batch.
+func repeatTwoUploads(t *testing.T, offset, interval time.Duration) (*nodetest.Cluster, []*nodetest.Workstation) {
+	cluster, own := crashGatewayAtOffset(t, 2, -400*time.Millisecond)
+	limitUplink(cluster, own[0].Home.Index, 6*time.Second)
+	cluster.RunFor(400*time.Millisecond + offset)
+	own[0].StartUpload(own[0].Home)
+	cluster.RunFor(interval)
+	own[1].StartUpload(own[1].Home)
+	return cluster, own
+}
+
+// Each silence timeout starts at the last byte of its connection, which is a heartbeat or a later response.
+func TestRepeatedUploadsShareOneBatchAfterASilentFailure(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Second, transport.DefaultSilenceTimeout} {
+		t.Run(offset.String(), func(t *testing.T) {
+			cluster, own := repeatTwoUploads(t, offset, protocol.HeartbeatInterval)
+			cluster.RequireSuccess(own...)
+		})
+	}
+}
+
+func TestWaitForADropoutAfterASilentFailureIsBounded(t *testing.T) {
+	const expectedDelay, tolerance = 750 * time.Millisecond, 50 * time.Millisecond
+	cluster, own := crashGatewayAtOffset(t, 2, 300*time.Millisecond)
+	cluster.RunFor(transport.DefaultSilenceTimeout)
+	if delay := measureSealDelay(cluster, own[0]); (delay - expectedDelay).Abs() > tolerance {
+		t.Errorf("the batch is sealed after %v, expected %v", delay, expectedDelay)
+	}
+}
+
+// One workstation misses a heartbeat before the deadline and repeats at once. The other misses it after the deadline,
+// and waits for the silence timeout.
+func TestUploadsRepeatedBeforeAndAfterTheDeadlineAreCredited(t *testing.T) {
+	cluster, own := repeatTwoUploads(t, -100*time.Millisecond, 2300*time.Millisecond)
+	cluster.WaitForResponses(own...)
+	knownissue.ExpectFailure(t, "repeated uploads that are far apart cost credit on a slow link", func() error {
+		for index, member := range own {
+			if refusal := member.Response.Refusal; refusal != nil {
+				return fmt.Errorf("the refusal of workstation %d is %s, expected a receipt", index, refusal.Code)
+			}
+		}
+		return nil
+	})
+}
+
+// The standby cannot tell this dropout from the second workstation of the previous test.
+func TestUploadRepeatedBeforeTheDeadlineIsCreditedBesideADropout(t *testing.T) {
+	cluster, own := crashGatewayAtOffset(t, 2, -400*time.Millisecond)
+	limitUplink(cluster, own[0].Home.Index, 8*time.Second)
+	cluster.RunFor(300 * time.Millisecond)
+	own[0].StartUpload(own[0].Home)
+	cluster.RequireSuccess(own[0])
+}
+
 func TestWaitForRepeatedUploadsIsBounded(t *testing.T) {
 	const tolerance = 50 * time.Millisecond
 	for name, test := range map[string]struct {

@@ -112,6 +112,9 @@ func (connection *connection) call(request protocol.Request, body []byte) *proto
 	})
 	for start := connection.Elapsed; ; {
 		connection.sleep(heartbeatTimeout)
+		if crashedAt := connection.process.crashedAt; crashedAt > 0 && connection.schedule.SynchronizesCrashDetection {
+			connection.sleep(max(0, crashedAt+heartbeatTimeout-connection.Elapsed))
+		}
 		switch {
 		case connection.isCanceled:
 			return failure

@@ -143,9 +143,15 @@ func newFailureAfterDeadlineSchedule(kind simulation.FaultKind) *simulation.Sche
 
 func TestStandbySendsOneBatchAfterACrashOnASlowLink(t *testing.T) {
 	t.Parallel()
-	result := runSchedule(t, newFailureAfterDeadlineSchedule(simulation.FaultCrash))
-	requireCount(t, result, "receipts", workstationsPerRound)
-	requireCount(t, result, "standby batches", 1)
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			schedule := newFailureAfterDeadlineSchedule(simulation.FaultCrash)
+			schedule.Seed, schedule.CancelsTransfersOnCrash, schedule.SynchronizesCrashDetection = seed, true, true
+			result := runSchedule(t, schedule)
+			requireCount(t, result, "receipts", workstationsPerRound)
+			requireCount(t, result, "standby batches", 1)
+		})
+	}
 }
 
 func TestStandbyServesAfterALinkLossInTheGracePeriod(t *testing.T) {

@@ -31,6 +31,9 @@ type Schedule struct {
 	// CancelsTransfersOnCrash discards bulk messages that a crashed process has queued. Otherwise they still use its
 	// link and arrive, as if a buffer outside the process held them.
 	CancelsTransfersOnCrash bool
+	// SynchronizesCrashDetection fails all pending calls to a process heartbeatTimeout after its crash. Otherwise each
+	// fails at its own time within that interval, whereas the kernel closes all sockets of a process at once.
+	SynchronizesCrashDetection bool
 	// WorkstationFaultRate is the probability that a workstation misbehaves in a round.
 	WorkstationFaultRate float64
 	// UsesClientTimeouts gives workstations the stall timeouts of the product. It also lets those that are promised a

@@ -72,6 +72,8 @@ type process struct {
 	hasSynced bool
 	// checkedLogSize is the number of log entries that were compared with the history.
 	checkedLogSize int64
+	// crashedAt is the elapsed time at the crash, or 0.
+	crashedAt time.Duration
 }
 
 type outgoingMessage struct {
@@ -170,6 +172,7 @@ func (validator *validator) crash() {
 	world.count("crashes")
 	world.result.Counts["unsynced writes lost"] += unsyncedCount - keptCount
 	validator.disk.CrashKeeping(keptCount)
+	validator.running.crashedAt = world.Elapsed
 	validator.running = nil
 	if world.schedule.CancelsTransfersOnCrash {
 		for _, peer := range world.listMachines() {
