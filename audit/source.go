@@ -71,7 +71,7 @@ func (directory *logDirectory) pollSources(
 		}
 		source.err = cmp.Or(source.err, err)
 		if source.err == nil {
-			source.head, source.err = trust.GetVerifier().VerifyCheckpoint(source.checkpoint)
+			source.err = source.verifyCheckpoint(trust.GetVerifier())
 		}
 	}
 	if trust.GetEpoch() > knownEpoch {
@@ -94,6 +94,20 @@ func (source *source) fetchCheckpoint(ctx context.Context, knownSize int64) erro
 		return err
 	}
 	source.checkpoint = response.Checkpoint
+	return nil
+}
+
+// verifyCheckpoint sets the head, and removes any padding from the checkpoint, which each proof from the copy repeats.
+func (source *source) verifyCheckpoint(verifier *auditlog.Verifier) error {
+	head, err := verifier.VerifyCheckpoint(source.checkpoint)
+	if err != nil {
+		return err
+	}
+	canonical, err := verifier.CanonicalizeCheckpointStrict(source.checkpoint)
+	if err != nil {
+		return err
+	}
+	source.head, source.checkpoint = head, canonical
 	return nil
 }
 

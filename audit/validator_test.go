@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
@@ -22,6 +23,8 @@ const entriesPerResponse = 3
 type testValidator struct {
 	mutex sync.Mutex
 	log   *testLog
+	// checkpoint, if not empty, replaces that of log.
+	checkpoint string
 	// entries replaces the entries of log. A request beyond them is refused.
 	entries          [][]byte
 	servedEntryCount int
@@ -41,7 +44,8 @@ func (validator *testValidator) HandleRequest(request *protocol.Request, reply f
 		reply(&protocol.Response{Status: &protocol.Status{MissingEntryCount: validator.missingEntryCount.Load()}})
 	case log != nil && request.Operation == protocol.GetCheckpoint:
 		reply(&protocol.Response{
-			Checkpoint: log.signCheckpoint(), Epochs: log.epochs[min(len(log.epochs), int(request.KnownEpoch)-1):],
+			Checkpoint: cmp.Or(validator.checkpoint, log.signCheckpoint()),
+			Epochs:     log.epochs[min(len(log.epochs), int(request.KnownEpoch)-1):],
 		})
 	case log != nil && request.Start < entryCount && validator.refusedPageCount.Add(-1) < 0:
 		entries := validator.entries[request.Start:min(request.End, request.Start+entriesPerResponse, entryCount)]

@@ -225,6 +225,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway showed "No check-ins" although workstations had checked in](bug-false-no-check-ins-notice.md) | |
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
 | [A start on a nearly full disk ended with a fatal error of the runtime](bug-fatal-error-on-a-full-disk.md) | |
+| [A faulty and a lagging validator caused a false rollback through a light gateway](bug-faulty-and-lagging-rollback.md) | |
 | [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
 | [Members' finalized and first batches could fill a validator's disk](bug-finalized-batches-fill-the-disk.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
@@ -304,6 +305,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A validator downloaded a missing model three times at once](bug-missing-model-is-downloaded-three-times.md) | |
 | [After mixed refusals, a workstation could report the code of the faulty validators](bug-mixed-refusals.md) | |
 | [With `LocalDpMod`, every update of a model with tied weights was refused](bug-mod-noise-breaks-ties.md) | |
+| [Faulty validators made a member's `model list` fail](bug-model-list-with-body.md) | |
 | [An open model proposal kept its approvers busy](bug-model-proposal-cost.md) | |
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
 | [A moved standby kept its old port](bug-moved-standby-kept-its-port.md) | |
@@ -395,6 +397,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
 | [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | |
+| [A receipt could hold a signature that other Ed25519 verifiers refuse](bug-signature-with-torsion.md) | |
 | [A silent colleague costs the round in a failover on a slow link](bug-silent-colleague-in-a-failover.md) | |
 | [A gateway's silent failure after the deadline costs the round on a slow link](bug-silent-failure-after-the-deadline.md) | |
 | [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
@@ -417,6 +420,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A suspended agent postponed its checks of missed rounds](bug-suspension-delays-checks.md) | |
 | [`audit sync` ignored the age of cosignatures](bug-sync-ignored-witness-age.md) | |
 | [`audit sync` ignored a witnessed head before the end of the archive](bug-sync-skips-archived-witnessed-head.md) | |
+| [`audit sync` stored a checkpoint's padding](bug-sync-stores-padding.md) | |
 | [A sync that no validator could serve gave no cause](bug-sync-without-a-source-gives-no-cause.md) | |
 | [`audit sync` gave no verdict on a rollback across a change of validators](bug-sync-without-verdict-across-epochs.md) | |
 | [The agent withheld the task from a trainer that trains until the deadline](bug-task-withheld.md) | |

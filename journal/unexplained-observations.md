@@ -12,3 +12,10 @@ A model tried to repeat each on one shared machine. The growth of a heap has [it
 | The leader changed without a fault | Repeated with 16 validators on 10 cores. They started at once, and replaced the leader for a "slow link" | No bug: that rule replaces a leader that answers late, and the run lost no credit. The first run's reason is unknown |
 | `standby-skewed-liars` never became ready on one machine | With 16 hospitals and the full model it was ready in 6 s and kept every promise. Its 32 processes held 12.5 GB | Not reproduced. 120 processes need about 47 GB before any update, and were not run |
 | An early acknowledgement releases a queue entry twice | `transport.TestEarlyAcknowledgementsReleaseEachEntryOnce` | No bug. Entries leave from the front, so `takenCount` is 0 once the entry being written has left |
+
+## A faulty validator that stored no model after its faults had ended
+
+A validator that falsified its frames and injected requests followed the ledger without a model for 4 minutes. The same
+symptom appears if it requests entries that it never declines and grants them 0 bytes. Each grant is sent once, so its
+peers' bulk lanes to it wait for good. The other validators stayed ready, and so did that one with true grants. An
+unchanged validator sends no such grant. The first run's logs do not show grants, so its cause is inferred.

@@ -173,7 +173,7 @@ func (attempt *attempt) callWithBody(
 		return nil, err
 	}
 	response.Remaining -= time.Since(receivedAt)
-	if err := attempt.client.trust.FollowEpochs(response.Epochs); err != nil {
+	if err := attempt.client.trust.FollowEpochsStrict(response.Epochs); err != nil {
 		return nil, err
 	}
 	if refusal := response.Refusal; refusal != nil {

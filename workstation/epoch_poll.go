@@ -124,5 +124,5 @@ func (client *Client) fetchEpochs(
 	if err != nil {
 		return nil, err
 	}
-	return trusted.Extend(response.Epochs)
+	return trusted.ExtendStrict(response.Epochs)
 }

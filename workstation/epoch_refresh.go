@@ -14,7 +14,7 @@ const epochCheckInterval = auditlog.TrustPeriod / 12
 // an epoch. It waits only after a start or a suspension, because later polls run in the background.
 func (client *Client) requireRecentPoll(ctx context.Context, proofs []auditlog.Proof) error {
 	if client.getPollAge() >= auditlog.TrustPeriod {
-		offered, err := client.trust.GetVerifier().Extend(proofs)
+		offered, err := client.trust.GetVerifier().ExtendStrict(proofs)
 		if err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (client *Client) getCreditedName() string { return *cmp.Or(client.creditedN
 // buildReceipt pins and returns the receipt of entry, which response has proven.
 func (client *Client) buildReceipt(response *protocol.Response, entry *auditlog.Contribution) (*Receipt, error) {
 	verifier := client.trust.GetVerifier()
-	canonical, err := verifier.CanonicalizeProof(*response.Proof)
+	canonical, err := verifier.CanonicalizeProofStrict(*response.Proof)
 	if err != nil {
 		return nil, err
 	}

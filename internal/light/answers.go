@@ -177,7 +177,7 @@ func (session *Session) answerModelList() *protocol.Response {
 	if fetched == nil {
 		return nil
 	}
-	return session.addEpochs(fetched.Response) // f+1 validators agree on all of it.
+	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Models: fetched.Models})
 }
 
 func (session *Session) answerArtifact() *protocol.Response {

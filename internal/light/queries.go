@@ -183,8 +183,8 @@ func verifyEntries(verifier *auditlog.Verifier, response *protocol.Response, req
 	return nil
 }
 
-// readCheckpoint returns a checkpoint below knownSize only if more validators are behind than a quorum leaves out. The
-// client would otherwise take one lagging validator for a rollback of the ledger.
+// readCheckpoint returns a checkpoint below knownSize only if more than n−q+f validators are behind, which include an
+// honest signer of the client's checkpoint. The client would otherwise report a rollback of an intact ledger.
 func (reader *reader) readCheckpoint(knownSize int64) *answer {
 	request := protocol.Request{Operation: protocol.GetCheckpoint, KnownSize: knownSize}
 	return reader.readOnce(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
@@ -200,7 +200,7 @@ func (reader *reader) readCheckpoint(knownSize int64) *answer {
 func verifyCheckpoint(verifier *auditlog.Verifier, response *protocol.Response) error {
 	_, err := verifier.VerifyCheckpoint(response.Checkpoint)
 	if err == nil {
-		response.Checkpoint, err = verifier.CanonicalizeCheckpoint(response.Checkpoint)
+		response.Checkpoint, err = verifier.CanonicalizeCheckpointStrict(response.Checkpoint)
 	}
 	return err
 }

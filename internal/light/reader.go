@@ -195,14 +195,14 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 	*checked.SelectBody(asked.Request.Operation) = body
 	light.Host.Go(func() func() {
 		verified := submission.NewTrustFromVerifier(verifier, nil)
-		err := verified.FollowEpochs(checked.Epochs)
+		err := verified.FollowEpochsStrict(checked.Epochs)
 		checked.Epochs = nil
 		if err == nil {
 			checked.value, err = asked.verify(verified, &checked.Response)
 		}
 		if err == nil && checked.Proof != nil {
 			// Padding passes verification, and could make each response to a workstation exceed its size limit.
-			*checked.Proof, err = verified.GetVerifier().CanonicalizeProof(*checked.Proof)
+			*checked.Proof, err = verified.GetVerifier().CanonicalizeProofStrict(*checked.Proof)
 		}
 		return func() {
 			delete(asked.isChecking, from)
@@ -229,7 +229,7 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 		}
 		committee := light.context.Committee
 		behindCount := asked.addVote(from, wire.HashBytes(nil))
-		if behindCount <= len(committee.Keys)-committee.GetQuorum() {
+		if behindCount < len(committee.Keys)-committee.GetQuorum()+committee.GetThreshold() {
 			return
 		}
 		checked = asked.latestBehind

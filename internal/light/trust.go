@@ -133,7 +133,7 @@ func (trust *trust) handleAnswer(from identity.PublicKey, answer *protocol.Query
 
 // followEpochs accepts proofs if they are valid.
 func (trust *trust) followEpochs(proofs []auditlog.Proof) {
-	extended, err := trust.verifier.Extend(proofs)
+	extended, err := trust.verifier.ExtendStrict(proofs)
 	if branch, isBranch := errors.AsType[*auditlog.BranchError](err); isBranch {
 		trust.haltOnConflict(&auditlog.Conflict{
 			Reason: branch.Error(), OwnEpochs: trust.verifier.Rewind(branch.Epoch).ListEpochProofs(0),

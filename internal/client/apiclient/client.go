@@ -57,7 +57,7 @@ func (client *Client) Call(ctx context.Context, request protocol.Request) (*prot
 	if err != nil {
 		return nil, err
 	}
-	if err := client.trust.FollowEpochs(response.Epochs); err != nil {
+	if err := client.trust.FollowEpochsStrict(response.Epochs); err != nil {
 		return nil, err
 	}
 	if response.Refusal != nil {

@@ -79,9 +79,20 @@ func (trust *Trust) ListEpochProofs() []auditlog.Proof { return trust.GetVerifie
 
 // FollowEpochs advances through the epoch entries of proofs, as auditlog.Verifier.Extend does.
 func (trust *Trust) FollowEpochs(proofs []auditlog.Proof) error {
+	return trust.extendVerifier((*auditlog.Verifier).Extend, proofs)
+}
+
+// FollowEpochsStrict is FollowEpochs for proofs from the network, with auditlog.Verifier.ExtendStrict.
+func (trust *Trust) FollowEpochsStrict(proofs []auditlog.Proof) error {
+	return trust.extendVerifier((*auditlog.Verifier).ExtendStrict, proofs)
+}
+
+func (trust *Trust) extendVerifier(
+	extend func(*auditlog.Verifier, []auditlog.Proof) (*auditlog.Verifier, error), proofs []auditlog.Proof,
+) error {
 	trust.mutex.Lock()
 	defer trust.mutex.Unlock()
-	verifier, err := trust.verifier.Extend(proofs)
+	verifier, err := extend(trust.verifier, proofs)
 	if err != nil || verifier == trust.verifier {
 		return err
 	}
@@ -95,7 +106,7 @@ func (trust *Trust) FollowEpochs(proofs []auditlog.Proof) error {
 
 // verifyEntry follows the epochs of response and returns its proven entry.
 func verifyEntry[T any](trust *Trust, response *protocol.Response, entryType string) (*T, error) {
-	if err := trust.FollowEpochs(response.Epochs); err != nil {
+	if err := trust.FollowEpochsStrict(response.Epochs); err != nil {
 		return nil, err
 	}
 	if response.Proof == nil {

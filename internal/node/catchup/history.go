@@ -65,7 +65,7 @@ type comparison struct {
 // compareHistory finds a conflict only in signatures that no trusted epoch outdates. The keys of an ended epoch thus
 // cannot stop a validator that knows of the end.
 func (local localHistory) compareHistory(other *History) comparison {
-	otherVerifier, err := local.trusted.Extend(other.Epochs)
+	otherVerifier, err := local.trusted.ExtendStrict(other.Epochs)
 	if err != nil {
 		return comparison{err: err}
 	}
