@@ -120,7 +120,11 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 		"'fedledger audit sync' again.\n")); err != nil {
 		return err
 	}
-	tree, err := syncer.resumeTail(ctx, source.head.Size)
+	tree, err := syncer.resumeTail(ctx, source.head)
+	if err != nil {
+		return err
+	}
+	resumed, err := syncer.file.Stat()
 	if err != nil {
 		return err
 	}
@@ -133,6 +137,11 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 		return err
 	}
 	if errors.Is(err, errRootMismatch) {
+		if isResumed && syncer.hasMarker {
+			if err := syncer.explainMismatch(ctx, source); errors.Is(err, ErrFork) {
+				return errors.Join(err, syncer.truncateEntries(resumed.Size())) // Sync moves that tail.
+			}
+		}
 		if err := syncer.truncateEntries(syncer.tailOffset); err != nil {
 			return err
 		}
@@ -156,17 +165,21 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 	return unprovenError
 }
 
-// resumeTail keeps the whole lines of the tail, up to maxSize entries in all, and returns the tree that ends with them.
-func (syncer *syncer) resumeTail(ctx context.Context, maxSize int64) (*sampledTree, error) {
+// resumeTail keeps the whole lines of the tail, up to the size of head, and returns the tree that ends with them.
+// A tail that contradicts head stays whole.
+func (syncer *syncer) resumeTail(ctx context.Context, head auditlog.Head) (*sampledTree, error) {
 	reader, err := syncer.openEntries(ctx, syncer.head.Size, syncer.tailOffset)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.close()
 	tree := syncer.tree.cloneTree()
-	if err := tree.readEntries(reader, maxSize); err != nil && !errors.Is(err, ErrIncomplete) &&
+	if err := tree.readEntries(reader, head.Size); err != nil && !errors.Is(err, ErrIncomplete) &&
 		!errors.Is(err, ErrTampered) && !errors.Is(err, ErrConvertedFile) {
 		return nil, err
+	}
+	if tree.Size == head.Size && tree.GetRoot() != head.Root {
+		return tree, nil
 	}
 	return tree, syncer.truncateEntries(reader.offset)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 
 	"tavora.example/fedledger/internal/keyfile"
@@ -151,20 +152,30 @@ func TestSyncSelectsValidatorsAndNeedsEnrolledKey(t *testing.T) {
 }
 
 func TestConflictAfterAnInterruptionLeavesAValidCopy(t *testing.T) {
+	// The restored log ends before the checkpoint, within the tail, or after it.
+	for roundCount, expected := range map[int]error{0: ErrRollback, 2: ErrFork, 5: ErrFork} {
+		t.Run(strconv.Itoa(roundCount), func(t *testing.T) { checkConflictAfterInterruption(t, roundCount, expected) })
+	}
+}
+
+func checkConflictAfterInterruption(t *testing.T, restoredRoundCount int, expectedKind error) {
 	fixture := newSyncFixture(t)
 	previous := newTestLog(fixture.genesis).publishRound(0)
 	local := previous.cloneLog().publishRound(1)
-	lost := local.cloneLog().publishRound(2, 3)
+	lost := local.cloneLog().publishRound(2, 3).publishRound(2)
 	fixture.serveLogs(local)
 	fixture.requireSync(t, local)
 	partial := lost.entries[:len(lost.entries)-2]
 	fixture.validators[0].serveLog(lost, partial)
 	_, err := fixture.syncLog(t)
 	requireError(t, err, nil, "no validator served the log")
+	for range restoredRoundCount {
+		previous.publishRound(4)
+	}
 	fixture.serveLogs(previous)
 	for range 2 {
 		_, err = fixture.syncLog(t)
-		requireError(t, err, ErrRollback, "lost entries")
+		requireError(t, err, expectedKind, "both checkpoints are in")
 		fixture.requireCopy(t, local)
 		conflict, _ := errors.AsType[*ConflictError](err)
 		actual := readTestFile(t, conflict.EvidenceDirectory, "unverified.jsonl")

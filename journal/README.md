@@ -440,6 +440,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
 | [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
+| [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
 | [`validator verify` read only the last `--backup`](bug-verify-ignores-repeated-flag.md) | |

@@ -6,6 +6,6 @@
 
 **Cause.** Only a completed download removed the entries after the checkpoint, and the conflict prevented each one.
 
-**Fix.** A conflict moves them to `unverified.jsonl` in its directory. They are not deleted, because they may be the only copy of lost entries.
+**Fix.** A conflict moves them to `unverified.jsonl` in its directory. They are not deleted, because they may be the only copy of lost entries. The first fix still deleted them if the other history was longer, which a second trial showed. A resumed download with a wrong root now checks for a fork first, which reads the whole log once more.
 
 **Test.** `audit.TestConflictAfterAnInterruptionLeavesAValidCopy` failed before.

@@ -73,10 +73,12 @@ func (detector *departureDetector) isRejectedByHonestPeer() bool {
 	return rejectionCount >= committee.GetThreshold()
 }
 
-// countRejections returns how many of keys have refused this validator for minRejectionDuration.
+// countRejections returns how many of keys have refused this validator for minRejectionDuration, and still do.
 func (detector *departureDetector) countRejections(keys []identity.PublicKey) (rejectionCount int) {
 	for _, key := range keys {
-		if period := detector.rejections[key]; period.lastAt.Sub(period.firstAt) >= minRejectionDuration {
+		period := detector.rejections[key]
+		isRecent := detector.Host.Now().Sub(period.lastAt) < minRejectionDuration
+		if isRecent && period.lastAt.Sub(period.firstAt) >= minRejectionDuration {
 			rejectionCount++
 		}
 	}

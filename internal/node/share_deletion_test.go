@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +118,17 @@ func TestFounderDeletesItsSecretsWhenAnHonestPeerKeepsRejectingItsKey(t *testing
 	cluster, directory := removeStoppedValidator(t)
 	cluster.Validators[4].Start()
 	checkRejectionThreshold(t, cluster, cluster.Validators[4], directory, cluster.Validators[:2])
+}
+
+func TestRejectionsAtDifferentTimesDeleteNoSecret(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	directories := attachDirectories(cluster)
+	expected := slices.Clone(directories[3].keys)
+	rejectDials(cluster, cluster.Validators[3], cluster.Validators[:1], 25*time.Second)
+	rejectDials(cluster, cluster.Validators[3], cluster.Validators[1:2], time.Minute)
+	if !slices.Equal(directories[3].keys, expected) {
+		t.Error("the share keys have changed, although only one peer has refused the validator at any time")
+	}
 }
 
 // Validator 0 has not signed the latest checkpoint, so it may not have executed the admission, and does not count.
