@@ -49,14 +49,14 @@ var dataLossBugs = []bug{{
 	detectors: []string{"ledger.TestSurvivorReturnsToTheTermOfARestoredQuorum"},
 }, {
 	name: "data loss: nobody reports lost rounds", file: "protocol/rollback.go",
-	original: "return !isWaiting &&", replacement: "return false && !isWaiting &&",
+	original: "return !status.IsWaiting() &&", replacement: "return false && !status.IsWaiting() &&",
 	detectors: []string{
 		"../workstation.TestClientReportsOnlyAProvenRollback",
 		"light.TestGatewayReportsLostRoundsOnlyOnceTheLedgerContinuesWithoutThem",
 	},
 }, {
 	name: "data loss: waiting validators prove lost rounds", file: "protocol/rollback.go",
-	original: "return !isWaiting &&", replacement: "_ = isWaiting; return",
+	original: "return !status.IsWaiting() &&", replacement: "return",
 	detectors: []string{
 		"../workstation.TestClientReportsOnlyAProvenRollback",
 		"light.TestGatewayReportsLostRoundsOnlyOnceTheLedgerContinuesWithoutThem",
