@@ -40,6 +40,8 @@ func (node *Node) GetStatus() *protocol.Status {
 		LogSize:        state.Frontier.Size,
 		CheckpointSize: checkpointSize,
 	}
+	verifier := node.certifier.GetVerifier()
+	status.TrustedEpoch, status.Fingerprint = verifier.GetEpoch(), verifier.ComputeFingerprint()
 	if node.history.conflict != nil {
 		status.Conflict = node.history.conflict.Reason
 	} else if !node.catchup.IsReturning() {

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"time"
+
+	"tavora.example/fedledger/internal/wire"
 )
 
 // Phase is the stage of a round on the ledger.
@@ -54,6 +56,10 @@ type Status struct {
 	// ConfirmedEpoch is the latest epoch that the validator knows, also while it catches up. It is 0 if the validator
 	// has halted, or if it has been out of contact and still waits for its peers to prove later ones.
 	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`
+	// Fingerprint identifies the epochs up to TrustedEpoch, the latest that the validator has accepted. Both are zero
+	// at a light gateway.
+	TrustedEpoch uint64      `json:"trusted_epoch,omitempty"`
+	Fingerprint  wire.Digest `json:"fingerprint,omitzero"`
 	// HasLostLedger reports a validator without data that waits for a peer with the ledger.
 	HasLostLedger bool `json:"lost_ledger,omitempty"`
 	// AwaitedHospitals lists those whose validators may hold later entries, and without which this one does not vote.

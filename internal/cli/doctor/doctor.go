@@ -104,6 +104,10 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		validators = loadStoredValidators(directory, dataDirectory, nodeConfig.Genesis)
 	}
 	probes := probeHospitals(ctx, nodeConfig.Key, validators)
+	_, verifier, err := founding.LoadTrust(directory)
+	if err == nil { // checkHistory has reported the error.
+		findings = append(findings, checkFingerprints(verifier, probes)...)
+	}
 	if local.status != nil {
 		findings = append(findings, checkEnrolledStandby(local.status, probes)...)
 	}

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"encoding/binary"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/wire"
@@ -22,7 +24,9 @@ const (
 type Envelope[T any] struct {
 	_     struct{} `cbor:",toarray"`
 	Epoch uint64
-	Value T
+	// CommitteeID is computeCommitteeID of the sender's committee in a replica's message, and 0 in any other.
+	CommitteeID uint64
+	Value       T
 }
 
 // NewMessage returns the message that carries value in epoch. wire.Decode[Envelope[T]] parses its header.
@@ -35,6 +39,30 @@ func Dispatch[T, Sender any](message wire.Message, epoch uint64, from Sender, ha
 	envelope, err := wire.DecodeHeader[Envelope[T]](message)
 	if err != nil || envelope.Epoch != epoch {
 		return err
+	}
+	return handle(from, &envelope.Value)
+}
+
+// computeCommitteeID tells apart the epochs of one number in two certified histories. Signatures cover only the number,
+// so a certificate of one history verifies in the other if the validators of both have signed it.
+func computeCommitteeID(committee *identity.Committee) uint64 {
+	digest := wire.HashBytes(wire.Encode(committee.Keys))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func (replica *Replica) encodeMessage(kind wire.Kind, value any) wire.Message {
+	envelope := Envelope[any]{Epoch: replica.committee.Epoch, CommitteeID: replica.committeeID, Value: value}
+	return wire.NewMessage(kind, envelope)
+}
+
+// dispatchMessage is Dispatch for replica. It also ignores a message that names another committee.
+func dispatchMessage[T any](replica *Replica, message wire.Message, from int, handle func(int, *T) error) error {
+	envelope, err := wire.DecodeHeader[Envelope[T]](message)
+	if err != nil || envelope.Epoch != replica.committee.Epoch {
+		return err
+	}
+	if envelope.CommitteeID != 0 && envelope.CommitteeID != replica.committeeID {
+		return nil
 	}
 	return handle(from, &envelope.Value)
 }

@@ -64,6 +64,8 @@ type Replica struct {
 	rules     *safety.Rules
 	output    Output
 	blocks    []*safety.Block
+	// committeeID is computeCommitteeID of committee.
+	committeeID uint64
 
 	answers        []*recoveryAnswer // by validator, for the restart rule
 	executedHeight uint64
@@ -102,6 +104,7 @@ func NewReplica(config Config) *Replica {
 		terms: config.Terms, requestedTerms: make([]uint64, validatorCount),
 		statedTerms: slices.Repeat([]statedTerms{{unknownTerm, unknownTerm}}, validatorCount),
 		votes:       make(map[uint64][]*recordedVote),
+		committeeID: computeCommitteeID(config.Committee),
 	}
 	replica.resetView()
 	replica.implicitProposal = replica.newImplicitProposal()
@@ -118,23 +121,23 @@ func (replica *Replica) HandleMessage(from int, message wire.Message) error {
 	if replica.self < 0 {
 		return nil
 	}
-	switch epoch := replica.committee.Epoch; message.Kind {
+	switch message.Kind {
 	case KindProposal:
-		return Dispatch(message, epoch, from, replica.handleProposal)
+		return dispatchMessage(replica, message, from, replica.handleProposal)
 	case KindVote:
-		return Dispatch(message, epoch, from, replica.handleVote)
+		return dispatchMessage(replica, message, from, replica.handleVote)
 	case KindTimeout:
-		return Dispatch(message, epoch, from, replica.handleTimeout)
+		return dispatchMessage(replica, message, from, replica.handleTimeout)
 	case KindCertificates:
-		return Dispatch(message, epoch, from, func(_ int, certificates *safety.Certificates) error {
+		return dispatchMessage(replica, message, from, func(_ int, certificates *safety.Certificates) error {
 			return replica.AdoptCertificates(certificates)
 		})
 	case KindStatus:
-		return Dispatch(message, epoch, from, replica.handleStatus)
+		return dispatchMessage(replica, message, from, replica.handleStatus)
 	case KindRecoveryRequest:
-		return Dispatch(message, epoch, from, replica.handleRecoveryRequest)
+		return dispatchMessage(replica, message, from, replica.handleRecoveryRequest)
 	case KindRecoveryResponse:
-		return Dispatch(message, epoch, from, replica.handleRecoveryResponse)
+		return dispatchMessage(replica, message, from, replica.handleRecoveryResponse)
 	}
 	return fmt.Errorf("%w: unknown kind %d", ErrInvalidMessage, message.Kind)
 }
@@ -195,11 +198,11 @@ func (replica *Replica) resetView() {
 
 func (replica *Replica) send(to int, kind wire.Kind, value any) {
 	replica.output.Messages = append(replica.output.Messages,
-		Outgoing{to, NewMessage(kind, replica.committee.Epoch, value)})
+		Outgoing{to, replica.encodeMessage(kind, value)})
 }
 
 func (replica *Replica) sendSigned(to int, kind wire.Kind, value any) wire.Message {
-	message := NewMessage(kind, replica.committee.Epoch, value)
+	message := replica.encodeMessage(kind, value)
 	replica.output.SignedMessages = append(replica.output.SignedMessages, Outgoing{to, message})
 	return message
 }

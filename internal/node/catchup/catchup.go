@@ -128,6 +128,7 @@ func New(config Config) *Service {
 func (service *Service) Update(computedDigests []wire.Digest) {
 	service.requestHistories()
 	service.updateReturning()
+	service.haltOnBranch()
 	snapshotItems := service.listSnapshotItems()
 	service.isSnapshotNeeded = len(snapshotItems) > 0
 	service.snapshots.Update(snapshotItems...)

@@ -67,7 +67,7 @@ type comparison struct {
 func (local localHistory) compareHistory(other *History) comparison {
 	otherVerifier, err := local.trusted.ExtendStrict(other.Epochs)
 	if err != nil {
-		return comparison{err: err}
+		return comparison{err: fmt.Errorf("%w: %w", errUnverifiedHistory, err)}
 	}
 	verifier, conflict := mergeEpochs(local.reported, otherVerifier)
 	if conflict != nil {
@@ -114,7 +114,7 @@ func (local localHistory) compareCheckpoint(verifier *auditlog.Verifier, other *
 	// Signatures are verified last, so that comparing with an honest peer costs none.
 	_, err = verifier.VerifyCheckpoint(other.Checkpoint)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnverifiedHistory, err)
 	}
 	checkpoint, err := verifier.CanonicalizeCheckpoint(other.Checkpoint)
 	if err != nil {

@@ -15,6 +15,11 @@ import (
 // historyExchange is the state of the comparisons with one peer.
 type historyExchange struct {
 	wasConnected, isRequested, isForgeryLogged bool
+	// isDivergent is set while the peer's last answer gives errUnverifiedHistory. The peer is then asked for all its
+	// epochs: at once unless wasAskedForAllEpochs, and otherwise in its turn.
+	isDivergent, wasAskedForAllEpochs bool
+	// branch is nil unless that answer has proven a second start of a trusted epoch.
+	branch *auditlog.Conflict
 	// awaitedEpoch is the latest epoch of which a proof was expected from the peer, and awaitedUntil ends that wait.
 	awaitedEpoch uint64
 	awaitedUntil time.Time
@@ -49,9 +54,14 @@ func (service *Service) requestHistories() {
 			exchange.awaitedUntil = now.Add(transfer.StallTimeout)
 			isDue = true
 		}
-		if isDue {
+		if isDue || exchange.isDivergent && !exchange.wasAskedForAllEpochs {
+			request := service.getLocalHistory().makeRequest()
+			if exchange.isDivergent {
+				request.KnownEpoch = 0
+				exchange.wasAskedForAllEpochs = true
+			}
 			exchange.isRequested = true
-			service.Host.Send(key, wire.NewMessage(wire.KindHistoryRequest, service.getLocalHistory().makeRequest()))
+			service.Host.Send(key, wire.NewMessage(wire.KindHistoryRequest, request))
 		}
 		exchange.wasConnected = isConnected
 		service.exchanges[key] = exchange
@@ -102,15 +112,18 @@ func (service *Service) handleHistory(from identity.PublicKey, history *History)
 	service.Host.Go(func() func() {
 		result := local.compareHistory(history)
 		head := local.verifyLongerLog(result.verifier, history.Checkpoint)
+		branch := local.findBranch(result.err)
 		return func() {
 			service.recordLongerLog(from, head)
-			service.applyComparison(from, result)
+			service.applyComparison(from, result, branch)
 		}
 	})
 }
 
-func (service *Service) applyComparison(from identity.PublicKey, result comparison) {
+func (service *Service) applyComparison(from identity.PublicKey, result comparison, branch *auditlog.Conflict) {
 	exchange := service.exchanges[from]
+	exchange.isDivergent = errors.Is(result.err, errUnverifiedHistory)
+	exchange.branch = branch
 	exchange.awaitedUntil = time.Time{}
 	_, isBranch := errors.AsType[*auditlog.BranchError](result.err)
 	if (isBranch || errors.Is(result.err, auditlog.ErrEndedEpoch)) && !exchange.isForgeryLogged {

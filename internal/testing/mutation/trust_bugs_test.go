@@ -65,4 +65,16 @@ var trustBugs = []bug{{
 	name: "a witness may have cosigned another head", file: "../audit/witness.go",
 	original: " || opened.Text != formatWitnessText(head)", replacement: "",
 	detectors: []string{"../audit.TestNobodyInventsAWitnessedHead"},
+}, {
+	name: "certificates of another committee are adopted", file: "ledger/consensus/message.go",
+	original: "envelope.CommitteeID != 0 &&", replacement: "false &&",
+	detectors: []string{"node/catchup.TestLedgerResumesAfterTwoEpochsOfOneNumber"},
+}, {
+	name: "a branch halts before peers can prove a later epoch", file: "node/catchup/epoch_branch.go",
+	original: "len(conflicts) < committee.GetQuorum() &&", replacement: "false &&",
+	detectors: []string{"node/catchup.TestForgedStartOfItsLastEpochDoesNotHaltAnOfflineValidator"},
+}, {
+	name: "a branch that one peer serves halts", file: "node/catchup/epoch_branch.go",
+	original: "max(committee.GetQuorum()-1, committee.GetThreshold())", replacement: "1",
+	detectors: []string{"node/catchup.TestAbandonedEpochHaltsOnlyItsHolderAfterAnotherChange"},
 }}
