@@ -222,7 +222,7 @@ func requireNoFailureInAStall(t *testing.T, cluster *nodetest.Cluster) {
 			noticeCount += len(envelope.ListPayloads(protocol.PayloadFailureNotice))
 		}
 	}
-	cluster.RunFor(failureTime)
+	cluster.RunFor(4 * failureTime)
 	cluster.Intercept = nil
 	cluster.RequirePublished(cluster.Workstations...)
 	if noticeCount > 0 {
