@@ -140,6 +140,11 @@ func (session *Session) searchEndedRound(workstation uint32) *protocol.Response 
 	request := session.pending
 	ended := session.light.endedView
 	isKnown := ended != nil && ended.Domain.Round == request.Round
+	if isKnown {
+		// A key that has taken another name since that round has another ID now.
+		formerID, wasEnrolled := ended.Directory.FindWorkstation(session.key)
+		isKnown = wasEnrolled && formerID == workstation
+	}
 	switch {
 	case request.Operation == protocol.SubmitCheckIn || request.Round == 0:
 		return session.refuseEndedRound()

@@ -2,6 +2,7 @@ package light_test
 
 import (
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
@@ -38,5 +39,33 @@ func TestGatewayRelaysTheReceiptOfAReplacedKeyButNotOfAnotherName(t *testing.T) 
 	actual := fixture.member.Call(key, request).Proof
 	if actual == nil || actual.Entry != expected.Entry || !isFalsified {
 		t.Errorf("the proof is %v (falsified: %t), expected that of %s", actual, isFalsified, expected.Entry)
+	}
+}
+
+func TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.CheckIn(fixture.Workstations...)
+	fixture.Mask(fixture.Workstations...)
+	fixture.Upload(fixture.own...)
+	request := protocol.Request{Operation: protocol.GetReceipt, Round: 1}
+	var expectedEntries []string
+	var action governance.Action
+	for index, workstation := range fixture.own[:2] {
+		line := fixture.member.Call(workstation.Key, request).Proof.Entry
+		entry, err := auditlog.ParseEntry[auditlog.Contribution]([]byte(line), auditlog.TypeContribution)
+		fixture.RequireNoError(err)
+		expectedEntries = append(expectedEntries, line)
+		action.Enroll = append(action.Enroll, governance.Enrollment{
+			Name: entry.Workstation, Key: fixture.own[1-index].Key.GetPublicKey(), MaxSampleCount: 1,
+		})
+	}
+	fixture.member.BroadcastPayload(1, protocol.PayloadGovernance, governance.Submission{Action: action})
+	fixture.RunFor(time.Second)
+	fixture.Upload(fixture.others...)
+	fixture.WaitUntil("round 2", func() bool { return fixture.member.Core.GetStatus().Round == 2 })
+	for index, expected := range expectedEntries {
+		if actual := fixture.member.Call(fixture.own[index].Key, request).Proof.Entry; actual != expected {
+			t.Errorf("key %d gets the receipt %s, expected %s", index, actual, expected)
+		}
 	}
 }
