@@ -63,7 +63,7 @@ func NewClient(directory, address string) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		client.member = &memberClient{key: key, gateway: gateway}
+		client.member = &memberClient{key: key, keyDirectory: config.GetKeyDirectory(directory), gateway: gateway}
 	}
 	return client, nil
 }

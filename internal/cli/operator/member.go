@@ -27,7 +27,8 @@ var errNoAgreement = errors.New("too few validators give the same answer")
 
 // memberClient makes the governance requests of a hospital without a validator. It accepts what f+1 validators answer.
 type memberClient struct {
-	key *identity.PrivateKey
+	key          *identity.PrivateKey
+	keyDirectory string
 	// gateway is the member's own, which proves who the validators are.
 	gateway *apiclient.Client
 	// limitDoublingCount is how often f+1 responses, and so an honest one, have exceeded the item limit. Faulty
@@ -138,6 +139,11 @@ func (client *memberClient) getOverview(ctx context.Context, proposalID uint64) 
 }
 
 func (client *memberClient) submitAction(ctx context.Context, action *governance.Action) (*protocol.Response, error) {
+	unlock, err := lockActions(ctx, client.keyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	pending := &pendingAction{submission: governance.Submission{Action: *action}}
 	_, _ = cryptorand.Read(pending.submission.Nonce[:]) // It never fails.
 	// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
