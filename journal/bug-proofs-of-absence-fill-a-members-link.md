@@ -5,7 +5,7 @@
   They lost 2 or 3 rounds in one run, and all or part of 6 of 18 in another.
 - **Causes.** The gateway downloaded a round's entries again for each workstation, from all validators at once, and ahead of the current round's reads.
   And an agent whose proof took over 3 s took its gateway for failed, and dialed validators over the same link.
-- **Fix.** A light gateway keeps the last 8 MiB of pages. It has one read of an ended round in progress at a time, and starts none while its check-ins are in transit.
+- **Fix.** A light gateway keeps the last 8 MiB of pages. It reads one page and [up to 16 receipts](bug-serial-receipt-searches-outlast-proofs.md) at a time, and starts no such read while its check-ins are in transit.
   The timeout of a proof starts no search for another gateway. In two reruns, the member lost 2 of 36 rounds. Without any checks, it lost 1 of 35.
 - **Tests.** `light/pages_test.go` and `workstation.TestSlowProofStartsNoSearchForTheOwnGateway`.
 - **Cost.** 8 MiB of memory. Reads of the log and of old receipts through a light gateway wait for each other, and for its check-ins.

@@ -67,16 +67,13 @@ func (light *Node) isDeliveringCheckIns() bool {
 	return roles != nil && roles.view.Phase == protocol.PhaseCheckIn && roles.gateway != nil && roles.gateway.IsBusy()
 }
 
-// selectBackgroundLookup returns the one background lookup that may ask a validator in this update, or nil while
-// check-ins need the link, or the answer to another is awaited. They take turns, so one that is never answered blocks
-// no other.
-func (reader *reader) selectBackgroundLookup() (selected *lookup) {
-	if reader.light.isDeliveringCheckIns() {
-		return nil
-	}
+// selectPage returns the one lookup of a page that may ask a validator in this update, or nil while the answer to
+// another is awaited. They take turns, so one that is never answered blocks no other.
+func (reader *reader) selectPage() (selected *lookup) {
 	for _, needed := range reader.needed {
 		switch {
-		case needed.answer != nil || !needed.isBackground() || len(needed.isChecking) > 0:
+		case needed.Request.Operation != protocol.GetProvenEntries:
+		case needed.answer != nil || len(needed.isChecking) > 0:
 		case reader.fetcher.IsAwaiting(needed.id):
 			return nil
 		case selected == nil || needed.queuedAt.Before(selected.queuedAt):
@@ -89,14 +86,22 @@ func (reader *reader) selectBackgroundLookup() (selected *lookup) {
 	return selected
 }
 
-// listBackgroundItems gives sources to one item at most. The others only keep their outstanding requests.
+// listBackgroundItems gives sources to the selected lookups, and to none while check-ins need the link. The others
+// only keep their outstanding requests. The page comes first, because many workstations may wait for it.
 func (reader *reader) listBackgroundItems() (items []transfer.Item) {
-	selected := reader.selectBackgroundLookup()
+	var selected []*lookup
+	if !reader.light.isDeliveringCheckIns() {
+		if page := reader.selectPage(); page != nil {
+			selected = append(selected, page)
+		}
+		selected = append(selected, reader.selectReceiptSearches()...)
+	}
+	for _, needed := range selected {
+		items = append(items, reader.newItem(needed))
+	}
 	for _, needed := range reader.needed {
 		switch {
-		case needed.answer != nil || !needed.isBackground():
-		case needed == selected:
-			items = append(items, reader.newItem(needed))
+		case needed.answer != nil || !needed.isBackground() || slices.Contains(selected, needed):
 		case needed.firstSource == identity.PublicKey{}:
 			needed.startedAt = reader.light.Host.Now() // The wait for its turn must not demote a source.
 		default:

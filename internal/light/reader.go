@@ -66,8 +66,10 @@ type lookup struct {
 	answer  *answer
 	// startedAt is when the fetch began, and readAt is the time of the last read.
 	startedAt, readAt time.Time
-	// queuedAt is when the fetch began or a background lookup last had its turn.
+	// queuedAt is when the fetch began or the lookup of a page last had its turn.
 	queuedAt time.Time
+	// awaitedAt is the last update after which this fetch awaited an answer, or zero.
+	awaitedAt time.Time
 	// firstSource is the validator with which the fetch began, or zero.
 	firstSource identity.PublicKey
 	// isChecking marks the validators whose answer a worker has.
@@ -109,7 +111,7 @@ func (reader *reader) read(asked query) *answer {
 	}
 	found.readAt = now
 	if found.answer == nil && found.startedAt.IsZero() {
-		found.startedAt, found.queuedAt = now, now
+		found.startedAt, found.queuedAt, found.awaitedAt = now, now, time.Time{}
 		found.firstSource = identity.PublicKey{}
 		reader.light.updates.Request(0)
 	}
@@ -136,6 +138,8 @@ func (reader *reader) update() {
 		}
 		if !slices.Contains(reader.needed, held) {
 			held.startedAt = time.Time{}
+		} else if reader.fetcher.IsAwaiting(id) {
+			held.awaitedAt = now
 		}
 		if now.Sub(held.readAt) > retention {
 			delete(reader.lookups, id)
