@@ -431,7 +431,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Tests that passed by their seed](bug-tests-passed-by-their-seed.md) | |
 | [The count `5,000` enrolled 5 samples](bug-thousands-separator-in-count.md) | |
 | [A proposed model averaged a kept tensor that it tied to a new name](bug-tied-tensor-lost-its-rule.md) | |
-| [Two histories with different epochs of one number stalled the ledger](bug-two-epochs-of-one-number.md) | |
+| [Partly open: two histories with different epochs of one number stalled the ledger](bug-two-epochs-of-one-number.md) | |
 | [Trainers of unequal speed without a sample count aborted every round](bug-unknown-sample-count.md) | |
 | [An unreadable `segments/` directory prevented every start](bug-unlistable-segments.md) | |
 | [Unreadable epoch proofs stop the agent](bug-unreadable-epoch-proofs-stop-the-agent.md) | |

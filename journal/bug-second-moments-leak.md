@@ -11,7 +11,7 @@ Partly open. **Found by** a model's trial on real processes.
 
 **Fixed part.** [Whitened noise](bug-noise-ignored-correlations.md) only scales a difference of low rank, and gave the patient's values within 1 to 3%. So in a matrix xxᵀ plus a ridge, x itself now gets noise before the whitened noise.
 With the real encoder, the eigenvector's error for 48 normal values rose from between 8 and 11% to between 41 and 45% in the first round, and is 28 to 36% in round 20. The first test above failed before.
-It still expects a failure for a patient with a zero, whose matrix needs the floor and is not whitened. Neither is a matrix without a ridge.
+It still expects a failure for a patient with a zero, whose matrix needs the floor and is not whitened. It expects another for a matrix without a ridge.
 
 **Cost.** That noise adds up to a quarter of x² to the expected diagonal, and keeps 98% of the signs of x. Beside two large classes in one tensor, the error is now 54 to 86%, for 84 to 100% under independent noise.
 

@@ -45,4 +45,4 @@ The first leak is no worse than in 275925f. These are the mean errors of 8 seeds
 | 8 × 120 | 1.0 | 2.6 | 0 | 3.6 |
 | 32 × 238 | 1.1 | 1.4 | 0.1 | 3.6 |
 
-Tensors of 16 bits are too coarse for a curve, by the bound on rounding errors.
+Tensors of 16 bits are too coarse for a curve, by the bound on rounding errors (`TestSmallTensorOf16BitsDoesNotShowRareCodesUnderAdam`, expected to fail).

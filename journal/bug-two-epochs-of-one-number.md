@@ -1,6 +1,6 @@
 # Two histories with different epochs of one number stalled the ledger
 
-Found by a model's trial of the operator's tools.
+Partly open. Found by a model's trial of the operator's tools.
 
 ## Symptom
 
@@ -35,13 +35,16 @@ in which one faulty validator signs with all keys of an ended epoch.
 
 - One returning validator whose checkpoint needs the abandoned epoch does not halt the others, who cannot tell it from that forger. They log a warning and go on.
 - After several changes, fewer than q−1 of a validator's peers may hold the other history. It then only logs, and `doctor` reports the difference.
-- The committee's digest is not signed. After a real second history, a faulty validator that has kept its certificates can still relay them, until the
+- The committee's digest is not signed. After a real second history, a faulty validator that has kept its certificates can still stall the ledger with them, until the
   next change of validators, as it can repeat the halt with an abandoned checkpoint.
 
 ## Tests
 
 `TestLedgerResumesAfterTwoEpochsOfOneNumber`, `TestAbandonedEpochHaltsOnlyItsHolderAfterAnotherChange`,
 `TestForgedStartOfItsLastEpochDoesNotHaltAnOfflineValidator`, each with a mutation, and `TestOtherFingerprintsAreAFailureBeyondTheFaultLimit`.
+
+The expected failures for the three open cases are `TestRestoredValidatorsHaltOnACheckpointOfAnAbandonedEpoch`,
+`TestAbandonedEpochHaltsEitherSideAfterARemoval` and `TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger`.
 
 ## Cost
 

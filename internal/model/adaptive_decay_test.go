@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
@@ -37,7 +38,16 @@ func (state *optimizerState) computeAdagradStep(gradient float64) float64 {
 type codeLayerTraining struct {
 	computeStep                    func(state *optimizerState, gradient float64) float64
 	weightDecay, l1Penalty, proxMu float64
-	isStateKept                    bool
+	isStateKept, isBF16            bool
+}
+
+func buildTypedTable(dtype safetensors.DType, rowCount int, values []float64) []byte {
+	if dtype == safetensors.F32 {
+		return buildTable(rowCount, values)
+	}
+	tensor := newTensor("table", dtype, values...)
+	tensor.Shape = []int{rowCount, len(values) / rowCount}
+	return buildFile(nil, tensor)
 }
 
 // countRareCodeErrors returns the mean errors of the best threshold on the norms of the columns' changes in one round.
@@ -54,7 +64,11 @@ func (training codeLayerTraining) countRareCodeErrorsInShape(rowCount, codeCount
 	for index := range initial {
 		initial[index] = (random.Float64() - 0.5) / 10
 	}
-	consortium := newTestConsortium(buildTable(rowCount, initial))
+	dtype := safetensors.F32
+	if training.isBF16 {
+		dtype = safetensors.BF16
+	}
+	consortium := newTestConsortium(buildTypedTable(dtype, rowCount, initial))
 	states := make([][4]optimizerState, len(initial))
 	errorCount := 0
 	for round := range warmUpRoundCount + roundCount {
@@ -118,6 +132,16 @@ func TestSmallTensorDoesNotShowRareCodesUnderAdam(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestSmallTensorOf16BitsDoesNotShowRareCodesUnderAdam(t *testing.T) {
+	training := codeLayerTraining{computeStep: (*optimizerState).computeAdamStep, weightDecay: 1e-4, isBF16: true}
+	knownissue.ExpectFailure(t, "BF16 is too coarse for a penalty curve", func() error {
+		if errorCount := training.countRareCodeErrorsInShape(8, 128, 30); errorCount < 4 {
+			return fmt.Errorf("errorCount=%g, expected at least 4", errorCount)
+		}
+		return nil
+	})
 }
 
 func TestSmallLayerDoesNotShowRareCodesUnderOtherAdaptiveOptimizers(t *testing.T) {

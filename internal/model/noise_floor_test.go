@@ -68,7 +68,8 @@ func (consortium *testConsortium) trainTable(
 		for index, global := range before {
 			values[index] = train(workstation, index, global)
 		}
-		files = append(files, buildTable(consortium.manifest.Tensors[0].Shape[0], values))
+		table := consortium.manifest.Tensors[0]
+		files = append(files, buildTypedTable(table.DType, table.Shape[0], values))
 	}
 	consortium.applyRound(files...)
 	subtractFrom(before, readValues(consortium.global, "table"))

@@ -60,11 +60,15 @@ func buildSecondMoments(patients []float64, order int, ridge float64) []float64 
 
 // checkLonePatientError gives only the first site a patient. Power iteration finds the first eigenvector of the change.
 func checkLonePatientError(minRelativeError float64, zeroCount int) error {
+	return checkLonePatientErrorWithRidge(minRelativeError, zeroCount, 0.1)
+}
+
+func checkLonePatientErrorWithRidge(minRelativeError float64, zeroCount int, ridgeValue float64) error {
 	const order = 48
 	patient := drawNormalValues(rand.New(rand.NewPCG(1, 1)), order)
 	clear(patient[:zeroCount])
-	ridge := buildSecondMoments(nil, order, 0.1)
-	sites := [4][]float64{buildSecondMoments(patient, order, 0.1), ridge, ridge, ridge}
+	ridge := buildSecondMoments(nil, order, ridgeValue)
+	sites := [4][]float64{buildSecondMoments(patient, order, ridgeValue), ridge, ridge, ridge}
 	changes := newTestConsortium(buildTable(order, ridge)).trainTable(4,
 		func(site, index int, _ float64) float64 { return sites[site][index] })
 	estimate := slices.Clone(changes[:order])
@@ -92,6 +96,8 @@ func TestSecondMomentsDoNotShowTheOnlyPatientOfAClass(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "a matrix with zeros gets independent noise, which hardly turns its eigenvector",
 		func() error { return checkLonePatientError(0.25, 1) })
+	knownissue.ExpectFailure(t, "a matrix without a ridge gets independent noise",
+		func() error { return checkLonePatientErrorWithRidge(0.25, 0, 0) })
 }
 
 func TestOnlySecondMomentsOfFewPatientsHaveLowRank(t *testing.T) {

@@ -1,11 +1,13 @@
 package doctor
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -33,4 +35,26 @@ func TestModelThatEveryValidatorLacksIsAFailure(t *testing.T) {
 			t.Errorf("with %d validators without the model: isReported=%t, expected %t", index+1, isReported, expected)
 		}
 	}
+}
+
+func TestFaultyValidatorCannotHideALostModel(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.RunRound(cluster.Workstations...)
+	var probes []probe
+	for _, validator := range cluster.Validators {
+		status := validator.Node.GetStatus()
+		status.IsModelMissing = true
+		probes = append(probes, probe{status: status})
+	}
+	checkFailure := func() error {
+		if !slices.ContainsFunc(checkPeers(localValidator{}, probes, ""), func(finding Finding) bool {
+			return finding.Check == "model" && finding.Severity == SeverityFailure
+		}) {
+			return errors.New("no failure reports the lost model")
+		}
+		return nil
+	}
+	cluster.RequireNoError(checkFailure())
+	probes[3].status.IsModelMissing = false
+	knownissue.ExpectFailure(t, "doctor does not verify that a validator has the model", checkFailure)
 }

@@ -191,3 +191,20 @@ func TestSilentColleaguesCostNoCreditInAFailover(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// On this link the gateway delivers its batch before the deadline, so only an earlier crash causes a failover.
+func TestStandbyDeliversBesideSilentColleaguesOnAFastLink(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			schedule := newFailureAfterDeadlineSchedule(simulation.FaultCrash)
+			schedule.Seed, schedule.CancelsTransfersOnCrash = seed, true
+			schedule.Faults[0].Delay = 3 * time.Second
+			hospital := &schedule.Hospitals[standbyHospital]
+			hospital.LinkBytesPerSecond, hospital.CountersignInterval = 100_000_000/8, time.Minute
+			result := runSchedule(t, schedule)
+			requireCount(t, result, "receipts", workstationsPerRound-2)
+			requireCount(t, result, "standby batches", 1)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -86,5 +88,20 @@ func TestReplacementsFollowTheAppliedProposals(t *testing.T) {
 				t.Errorf("round %d has replacement %+v, expected %+v", index+1, actual, expected[index])
 			}
 		}
+	})
+}
+
+func TestRollbackToTheCurrentModelIsShownWithoutItsProposal(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	// The round's result has the zero digest too.
+	ledger.models = append(ledger.models, protocol.RetainedModel{Round: 1, IsRestored: true})
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	knownissue.ExpectFailure(t, "only its proposal shows a rollback that keeps the model's digest", func() (err error) {
+		ledger.inspect(func(inspection *node.Inspection) {
+			if new(history).summarizeRounds(inspection).Results[0].Replacement == nil {
+				err = errors.New("round 1 has no replacement, expected a rollback")
+			}
+		})
+		return err
 	})
 }
