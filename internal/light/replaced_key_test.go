@@ -1,6 +1,7 @@
 package light_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -42,8 +44,8 @@ func TestGatewayRelaysTheReceiptOfAReplacedKeyButNotOfAnotherName(t *testing.T) 
 	}
 }
 
-func TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound(t *testing.T) {
-	fixture := newFixture(t).startMember()
+// swapNames credits two keys in round 1, swaps their names for round 2, and returns their entries.
+func (fixture *fixture) swapNames() []string {
 	fixture.CheckIn(fixture.Workstations...)
 	fixture.Mask(fixture.Workstations...)
 	fixture.Upload(fixture.own...)
@@ -63,6 +65,37 @@ func TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound(t *testing.T) {
 	fixture.RunFor(time.Second)
 	fixture.Upload(fixture.others...)
 	fixture.WaitUntil("round 2", func() bool { return fixture.member.Core.GetStatus().Round == 2 })
+	return expectedEntries
+}
+
+func TestFaultyValidatorCannotGiveARenamedKeyTheReceiptOfItsNewName(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	expected := fixture.swapNames()[0]
+	request := protocol.Request{Operation: protocol.GetReceipt, Round: 1}
+	otherReceipt := fixture.member.Call(fixture.own[1].Key, request).Proof
+	isFalsified := false
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		if isFalsified || envelope.Message.Kind != wire.KindQueryAnswer {
+			return
+		}
+		answer := nodetest.Decode[protocol.QueryAnswer](envelope.Message.Header)
+		if proof := answer.Response.Proof; proof != nil && proof.Entry == expected {
+			answer.Response.Proof, isFalsified = otherReceipt, true
+			envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer)
+		}
+	}
+	knownissue.ExpectFailure(t, "nothing proves that a key has no receipt of its own", func() error {
+		if actual := fixture.member.Call(fixture.own[0].Key, request).Proof.Entry; actual != expected {
+			return fmt.Errorf("the receipt is %s, expected %s", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	expectedEntries := fixture.swapNames()
+	request := protocol.Request{Operation: protocol.GetReceipt, Round: 1}
 	for index, expected := range expectedEntries {
 		if actual := fixture.member.Call(fixture.own[index].Key, request).Proof.Entry; actual != expected {
 			t.Errorf("key %d gets the receipt %s, expected %s", index, actual, expected)
