@@ -138,8 +138,8 @@ func (syncer *syncer) downloadLog(ctx context.Context, source *source) error {
 	}
 	if errors.Is(err, errRootMismatch) {
 		if isResumed && syncer.hasMarker {
-			if err := syncer.explainMismatch(ctx, source); errors.Is(err, ErrFork) {
-				return errors.Join(err, syncer.truncateEntries(resumed.Size())) // Sync moves that tail.
+			if err := syncer.explainMismatch(ctx, source); !errors.Is(err, errRootMismatch) {
+				return errors.Join(err, syncer.truncateEntries(resumed.Size())) // After a fork, Sync moves that tail.
 			}
 		}
 		if err := syncer.truncateEntries(syncer.tailOffset); err != nil {
@@ -193,8 +193,13 @@ func (syncer *syncer) truncateEntries(sizeBytes int64) error {
 func (syncer *syncer) explainMismatch(ctx context.Context, mismatched *source) error {
 	locals := []*source{syncer.local}
 	tree := newSampledTree(auditlog.Frontier{}, locals)
-	if syncer.head.Size > 0 && mismatched.extendTree(ctx, tree, func([]byte) error { return nil }) == nil &&
-		tree.findForkedSource(locals) != nil {
+	if syncer.head.Size == 0 {
+		return errRootMismatch
+	}
+	if err := mismatched.extendTree(ctx, tree, func([]byte) error { return nil }); err != nil {
+		return err
+	}
+	if tree.findForkedSource(locals) != nil {
 		return syncer.saveConflict(ErrFork, syncer.local, mismatched)
 	}
 	return errRootMismatch

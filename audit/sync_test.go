@@ -173,6 +173,11 @@ func checkConflictAfterInterruption(t *testing.T, restoredRoundCount int, expect
 		previous.publishRound(4)
 	}
 	fixture.serveLogs(previous)
+	// A failed check for a fork must keep the tail too.
+	fixture.validators[0].firstServedIndex.Store(1)
+	_, err = fixture.syncLog(t)
+	requireError(t, err, nil, "")
+	fixture.validators[0].firstServedIndex.Store(0)
 	for range 2 {
 		_, err = fixture.syncLog(t)
 		requireError(t, err, expectedKind, "both checkpoints are in")

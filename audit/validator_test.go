@@ -30,6 +30,8 @@ type testValidator struct {
 	servedEntryCount int
 	// missingEntryCount is stated in the status, and the next refusedPageCount requests for entries are refused.
 	missingEntryCount, refusedPageCount atomic.Int64
+	// Requests for entries before firstServedIndex are refused.
+	firstServedIndex atomic.Int64
 }
 
 func (*testValidator) GetUpload() server.Upload { return nil }
@@ -47,6 +49,8 @@ func (validator *testValidator) HandleRequest(request *protocol.Request, reply f
 			Checkpoint: cmp.Or(validator.checkpoint, log.signCheckpoint()),
 			Epochs:     log.epochs[min(len(log.epochs), int(request.KnownEpoch)-1):],
 		})
+	case request.Start < validator.firstServedIndex.Load():
+		reply(protocol.Refuse(protocol.RefusalUnavailable, "test gap"))
 	case log != nil && request.Start < entryCount && validator.refusedPageCount.Add(-1) < 0:
 		entries := validator.entries[request.Start:min(request.End, request.Start+entriesPerResponse, entryCount)]
 		validator.servedEntryCount += len(entries)

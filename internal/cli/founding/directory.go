@@ -117,7 +117,8 @@ func PrepareValidator(directory string, genesis *membership.Genesis, firstModel 
 	}
 	configuration := loaded
 	configuration.BootstrapPeer = cmp.Or(bootstrapPeer, loaded.BootstrapPeer)
-	if err := errors.Join(configuration.Validate(), genesis.VerifySignatures()); err != nil {
+	_, epochError := newStrictVerifier(genesis)
+	if err := errors.Join(configuration.Validate(), genesis.VerifySignatures(), epochError); err != nil {
 		return err
 	}
 	genesisPath := config.ResolvePath(directory, loaded.GenesisPath)
