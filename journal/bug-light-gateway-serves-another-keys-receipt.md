@@ -7,5 +7,4 @@
 - **Fix.** The gateway uses those events only if the key had the same ID then. Otherwise a validator searches by signature. The trial's script passes.
 - **Test.** `light.TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound`.
 - **Cost.** One query for a renamed or replaced key.
-- **Open.** The client does not prove that its key has no receipt of its own, so a faulty validator can choose the name's receipt for a key that had another name in that round.
-  `light.TestFaultyValidatorCannotGiveARenamedKeyTheReceiptOfItsNewName` is the expected failure. No fix was tried.
+- **Related.** [A faulty validator could cause the same](bug-validator-substitutes-a-colleagues-receipt.md).

@@ -78,8 +78,8 @@ type Client struct {
 	rollback        rollbackState
 	enrollmentVotes *enrollmentVotes
 	history         model.History
-	// creditedName is the name in the latest verified receipt that the client's key has signed, or nil.
-	creditedName atomic.Pointer[string]
+	// latestCredit is the verified contribution of the highest round that the client's key has signed, or nil.
+	latestCredit atomic.Pointer[auditlog.Contribution]
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
 	epochConfirmedUnixNanos atomic.Int64
 	isConfirmationPending   atomic.Bool
@@ -280,7 +280,7 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 			if err != nil {
 				return nil, err
 			}
-			return client.verifyFetchedReceipt(response, round)
+			return attempt.verifyFetchedReceipt(ctx, response, round)
 		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && failure.Outcome == OutcomeRefused {
 		return nil, fmt.Errorf("round %d: %w: %s", round, ErrReceiptDenied, failure.Reason)

@@ -1,7 +1,7 @@
 package workstation
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -66,26 +66,54 @@ func (client *Client) verifyReceipt(response *protocol.Response, round uint64) (
 	if err != nil {
 		return nil, err
 	}
-	client.creditedName.Store(&entry.Workstation)
+	client.recordCredit(entry)
 	return client.buildReceipt(response, entry)
 }
 
-// verifyFetchedReceipt also accepts the signature of a replaced key, once a receipt of the current key has certified
-// that the credited name is the workstation's own.
-func (client *Client) verifyFetchedReceipt(response *protocol.Response, round uint64) (*Receipt, error) {
+func (client *Client) recordCredit(entry *auditlog.Contribution) {
+	for {
+		latest := client.latestCredit.Load()
+		if latest != nil && latest.Round >= entry.Round || client.latestCredit.CompareAndSwap(latest, entry) {
+			return
+		}
+	}
+}
+
+// verifyFetchedReceipt also accepts the signature of a replaced key, if the current key has a later receipt of the
+// same name and the validator proves that it has none in round, where it may have had another name.
+func (attempt *attempt) verifyFetchedReceipt(
+	ctx context.Context, response *protocol.Response, round uint64,
+) (*Receipt, error) {
+	client := attempt.client
 	receipt, err := client.verifyReceipt(response, round)
 	if !errors.Is(err, submission.ErrForeignReceipt) {
 		return receipt, err
 	}
 	// That error implies a certified contribution to round.
 	entry, _ := auditlog.ParseEntry[auditlog.Contribution]([]byte(response.Proof.Entry), auditlog.TypeContribution)
-	if entry.Workstation != client.getCreditedName() || entry.Hospital != client.hospital {
+	own := client.latestCredit.Load()
+	if own == nil || own.Round <= round || entry.Workstation != own.Workstation || entry.Hospital != client.hospital {
 		return nil, err
+	}
+	if err := attempt.proveKeyAbsence(ctx, round); err != nil {
+		return nil, fmt.Errorf("verify another key's receipt for %q: %w", entry.Workstation, err)
 	}
 	return client.buildReceipt(response, entry)
 }
 
-func (client *Client) getCreditedName() string { return *cmp.Or(client.creditedName.Load(), new("")) }
+// proveKeyAbsence returns nil if the validator proves that the client's key has no contribution in the ended round.
+func (attempt *attempt) proveKeyAbsence(ctx context.Context, round uint64) error {
+	request := protocol.Request{Operation: protocol.GetOpening, Round: round, IsRoundEnded: true}
+	opening, err := attempt.call(ctx, request)
+	if err != nil {
+		return err
+	}
+	result, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetResult, Round: round})
+	if err != nil {
+		return err
+	}
+	return attempt.verifyAbsence(ctx, round, opening.Proof, result)
+}
 
 // buildReceipt pins and returns the receipt of entry, which response has proven.
 func (client *Client) buildReceipt(response *protocol.Response, entry *auditlog.Contribution) (*Receipt, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
@@ -64,9 +65,18 @@ func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
 	if asFinalRefusal(err) == nil {
 		return errors.Join(errors.New("the validator has not repeated its refusal"), err)
 	}
-	err = client.trust.VerifyAbsence(submission.AbsenceClaim{
-		Round: round, Key: client.key.GetPublicKey(),
-		Opening: refusal.Proof, Result: resultResponse,
+	if err := attempt.verifyAbsence(ctx, round, refusal.Proof, resultResponse); err != nil {
+		return err
+	}
+	return newUncreditedError(result)
+}
+
+// verifyAbsence reads the entries of round from opening to result, and requires that the client's key signed none.
+func (attempt *attempt) verifyAbsence(
+	ctx context.Context, round uint64, opening *auditlog.Proof, result *protocol.Response,
+) error {
+	return attempt.client.trust.VerifyAbsence(submission.AbsenceClaim{
+		Round: round, Key: attempt.client.key.GetPublicKey(), Opening: opening, Result: result,
 		FetchEntries: func(start, end int64) ([][]byte, error) {
 			response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetEntries, Start: start, End: end})
 			if err != nil {
@@ -75,10 +85,6 @@ func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
 			return response.Entries, nil
 		},
 	})
-	if err != nil {
-		return err
-	}
-	return newUncreditedError(result)
 }
 
 // proveCheckIn settles a check-in by the roster, or by the result if the round has ended.

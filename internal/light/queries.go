@@ -131,7 +131,7 @@ func (reader *reader) readEndedReceipt(roundNumber uint64, workstation identity.
 				line := []byte(response.Proof.Entry)
 				entry, _ = auditlog.ParseEntry[auditlog.Contribution](line, auditlog.TypeContribution)
 				if entry.Workstation == name {
-					return entry, nil
+					return entry, errOtherSigner
 				}
 			}
 			return entry, err

@@ -23,6 +23,10 @@ const rosterBytesPerWorkstation = 128
 // errUnproven is the verdict on an answer that has no proof. The reader accepts it once f+1 validators have sent it.
 var errUnproven = errors.New("the answer has no proof")
 
+// errOtherSigner is the verdict on a receipt that has the client's name and another key's signature. It needs f+1
+// validators, because an honest one sends it only if the client's key has no receipt under a former name.
+var errOtherSigner = errors.New("another key has signed the receipt")
+
 // errBehind is the verdict on a valid answer that is older than the client expects. Its value is the size of its log.
 var errBehind = errors.New("the answer is older than the client expects")
 
@@ -204,9 +208,10 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 		if err == nil {
 			checked.value, err = asked.verify(verified, &checked.Response)
 		}
-		if err == nil && checked.Proof != nil {
+		if (err == nil || errors.Is(err, errOtherSigner)) && checked.Proof != nil {
 			// Padding passes verification, and could make each response to a workstation exceed its size limit.
-			*checked.Proof, err = verified.GetVerifier().CanonicalizeProofStrict(*checked.Proof)
+			canonical, proofErr := verified.GetVerifier().CanonicalizeProofStrict(*checked.Proof)
+			*checked.Proof, err = canonical, cmp.Or(proofErr, err)
 		}
 		return func() {
 			delete(asked.isChecking, from)
@@ -225,6 +230,12 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 	case errors.Is(verdict, errUnproven):
 		matchCount := asked.addVote(from, wire.HashBytes(wire.Encode(checked.Response)))
 		if matchCount < light.context.Committee.GetThreshold() {
+			return
+		}
+	// One validator's refusal must not end a vote on a receipt.
+	case errors.Is(verdict, errOtherSigner), verdict == nil && checked.Refusal != nil && asked.hasReceiptVotes():
+		// The checkpoints of honest validators can differ, so the vote is on the entry alone.
+		if asked.addVote(from, wire.HashBytes([]byte(checked.Proof.Entry))) < light.context.Committee.GetThreshold() {
 			return
 		}
 	case errors.Is(verdict, errBehind):
@@ -254,6 +265,10 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 	asked.startedAt = time.Time{}
 	asked.latestBehind = nil
 	clear(asked.votes)
+}
+
+func (lookup *lookup) hasReceiptVotes() bool {
+	return lookup.Request.Operation == protocol.GetReceipt && len(lookup.votes) > 0
 }
 
 func (lookup *lookup) addVote(from identity.PublicKey, vote wire.Digest) (matchCount int) {

@@ -1,7 +1,6 @@
 package light_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -84,12 +82,9 @@ func TestFaultyValidatorCannotGiveARenamedKeyTheReceiptOfItsNewName(t *testing.T
 			envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer)
 		}
 	}
-	knownissue.ExpectFailure(t, "nothing proves that a key has no receipt of its own", func() error {
-		if actual := fixture.member.Call(fixture.own[0].Key, request).Proof.Entry; actual != expected {
-			return fmt.Errorf("the receipt is %s, expected %s", actual, expected)
-		}
-		return nil
-	})
+	if actual := fixture.member.Call(fixture.own[0].Key, request).Proof.Entry; actual != expected || !isFalsified {
+		t.Errorf("the receipt is %s (falsified: %t), expected %s", actual, isFalsified, expected)
+	}
 }
 
 func TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound(t *testing.T) {

@@ -88,6 +88,9 @@ func (session *Session) answerRequest(request *protocol.Request, body []byte) *p
 		status := &protocol.Status{IsReady: true, Round: uint64(len(ledger.rounds)), LogSize: ledger.frontier.Size}
 		return &protocol.Response{Status: status}
 	case protocol.GetOpening:
+		if request.IsRoundEnded {
+			return &protocol.Response{Proof: ledger.proveEntry(ledger.rounds[request.Round-1].openIndex)}
+		}
 		round := ledger.getCurrentRound()
 		head, _ := auditlog.ParseHead(ledger.checkpoint)
 		prefix, _ := ledger.log.ProvePrefix(request.KnownSize, head) // A size outside the log has none.

@@ -1,0 +1,77 @@
+package workstation
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/ledgertest"
+)
+
+// creditRound credits clients in the round with number, ends it, and returns their receipts.
+func (cluster *cluster) creditRound(number uint64, clients ...*Client) (receipts []*Receipt) {
+	for _, round := range cluster.joinRound(number, clients...) {
+		receipts = append(receipts, requireValue(round.Submit(cluster.t.Context(), cluster.Model)))
+	}
+	cluster.EndRound(auditlog.OutcomePublished)
+	return receipts
+}
+
+func (cluster *cluster) swapNames(firstID, secondID int) {
+	for id, otherID := range map[int]int{firstID: secondID, secondID: firstID} {
+		name := ledgertest.FormatWorkstation(otherID)
+		cluster.EditWorkstation(id, func(enrolled *membership.Workstation) { enrolled.Name = name })
+	}
+}
+
+// substituteReceipt makes the validator of hospital 0 answer each GetReceipt with receipt.
+func (cluster *cluster) substituteReceipt(receipt *Receipt) {
+	cluster.setBehavior(restrictTo(editResponse(func(response *protocol.Response) {
+		*response = protocol.Response{Proof: &auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}}
+	}), protocol.GetReceipt), ledgertest.FormatHospital(0))
+}
+
+func TestRenamedKeyRejectsAnEarlierReceiptOfItsNewName(t *testing.T) {
+	runSimulated(t, "faulty own validator", func(t *testing.T) {
+		cluster := newCluster(t, 10, 11)
+		client := cluster.newClient(0, Config{})
+		receipts := cluster.creditRound(1, client, cluster.newClient(10, Config{}))
+		cluster.swapNames(0, 10)
+		cluster.creditRound(2, client)
+		cluster.substituteReceipt(receipts[1])
+		if actual := requireValue(client.GetReceipt(t.Context(), 1)); actual.Entry != receipts[0].Entry {
+			t.Errorf("the receipt credits %q, expected %q", actual.Workstation, receipts[0].Workstation)
+		}
+	})
+}
+
+func TestRenamedKeyRejectsALaterReceiptOfItsFormerName(t *testing.T) {
+	runSimulated(t, "faulty own validator", func(t *testing.T) {
+		cluster := newCluster(t, 10, 11)
+		client := cluster.newClient(0, Config{})
+		cluster.creditRound(1, client)
+		cluster.swapNames(0, 10)
+		cluster.substituteReceipt(cluster.creditRound(2, cluster.newClient(10, Config{}))[0])
+		if _, err := client.GetReceipt(t.Context(), 2); GetOutcome(err) != OutcomeLate {
+			t.Errorf("error is %v, expected outcome %s", err, OutcomeLate)
+		}
+	})
+}
+
+func TestOwnValidatorProvesTheReceiptOfAReplacedKey(t *testing.T) {
+	runFirewalled(t, "honest own validator", func(t *testing.T, cluster firewalledCluster) {
+		expected := cluster.creditRound(1, cluster.newClient(0, Config{}))[0]
+		key := NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
+		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = key.private.GetPublicKey() })
+		client := cluster.connectClient(Config{Key: key, Hospital: cluster.ownHospital})
+		cluster.creditRound(2, client)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if actual := requireValue(client.GetReceipt(ctx, 1)); actual.Entry != expected.Entry {
+			t.Errorf("the entry is %s, expected %s", actual.Entry, expected.Entry)
+		}
+	})
+}
