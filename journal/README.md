@@ -443,7 +443,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
 | [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
-| [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | |
+| [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | The cost for large sites, by [the exemption of populations](bug-dominant-direction-noise-on-populations.md) |
+| [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | |
+| [Raw means in the global matrix left a lone patient visible](bug-lone-patient-beside-raw-means.md) | |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
 | [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |

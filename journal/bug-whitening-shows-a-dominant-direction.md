@@ -24,7 +24,7 @@ Those of a lone patient stay far from the average. The remainder of the matrix g
 - Nearly collinear features lose more. One run with a residual of 10⁻³ had the whitened error 1.6 for 0.7.
 - A quadratic discriminant with 5 or 12 patients in its small class loses 2 to 8 points, for 1 to 3 before and 19 to 36 in 275925f.
 - Raw sums of a site with 1.5 times the average get this noise in every round. With sites of 200 patients beside one of 400 or 1,000, the whitened error is 2 to 24, for 0.3 to 0.6 before and 113 to 266 in 275925f.
-  `TestSumsOfALargeSiteAreNotTakenForALonePatient` expects that failure.
+  [A later change](bug-dominant-direction-noise-on-populations.md) exempts those sites.
 
 **Failed attempts.** A threshold on the mean correlation would miss raw features beside centered ones, so the rule uses the first eigenvalue.
 Exempting a site that exceeds the global matrix in most directions spared most large sites, but showed a rounded patient in about one round of ten.

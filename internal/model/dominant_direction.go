@@ -18,6 +18,8 @@ const (
 	// minDisclosingChange is the least relative change of the matrix that counts. Earlier noise keeps the global matrix
 	// further than that from a lone patient's, even if it has raised the global moment in that direction by chance.
 	minDisclosingChange = 1.0 / 3
+	// From minVarianceInflation on, independent noise on each feature exceeds the small eigenvalues.
+	minVarianceInflation = 16
 )
 
 // addsDominantDirection reports whether one direction dominates the positive definite matrix, and difference is a
@@ -27,13 +29,17 @@ func (matrix squareMatrix) addsDominantDirection(difference squareMatrix) bool {
 		return false
 	}
 	weights := matrix.computeFirstComponent()
-	moment := computeDotProduct(weights, matrix.multiplyRows(weights)) - 1
 	addedMoment := 0.0
 	for row, weight := range weights {
 		addedMoment += float64(weight * computeDotProduct(weights[:row], difference.getRow(row)))
 	}
-	return addedMoment > 0 && moment >= minDominantMoment &&
-		moment*moment >= minDominantShare*sumValues(matrix.sumSquaredCorrelations())
+	return addedMoment > 0 && matrix.isDominantComponent(weights)
+}
+
+// isDominantComponent takes the weights of computeFirstComponent.
+func (matrix squareMatrix) isDominantComponent(weights []float64) bool {
+	moment := computeDotProduct(weights, matrix.multiplyRows(weights)) - 1
+	return moment >= minDominantMoment && moment*moment >= minDominantShare*sumValues(matrix.sumSquaredCorrelations())
 }
 
 // computeFirstComponent returns the weights of the features in the first principal component of their correlations.
@@ -74,17 +80,39 @@ func (matrix squareMatrix) decomposeDominantDirection(
 	factor, difference squareMatrix, noiseRatio float64,
 ) *rankOneDecomposition {
 	weights := matrix.multiplyRows(matrix.computeFirstComponent())
-	inverseColumn := make([]float64, matrix.order)
-	for index := range weights {
-		clear(inverseColumn)
-		inverseColumn[index] = 1
-		factor.solveRows(inverseColumn)
-		weights[index] *= sumFloatSquares(inverseColumn)
+	for index, precision := range factor.computePrecisions() {
+		weights[index] *= precision
 	}
+	return matrix.newRankOneDecomposition(matrix.extractDirection(weights), difference, noiseRatio)
+}
+
+// extractDirection returns M·w/√(wᵀ·M·w) for the matrix M and the weights w.
+func (matrix squareMatrix) extractDirection(weights []float64) []float64 {
 	vector := matrix.multiplyRows(weights)
 	norm := math.Sqrt(computeDotProduct(weights, vector))
 	for index := range vector {
 		vector[index] /= norm
 	}
-	return matrix.newRankOneDecomposition(vector, difference, noiseRatio)
+	return vector
+}
+
+// computePrecisions returns the diagonal of the inverse of L·Lᵀ for the lower triangular matrix L.
+func (matrix squareMatrix) computePrecisions() []float64 {
+	precisions, inverseColumn := make([]float64, matrix.order), make([]float64, matrix.order)
+	for index := range precisions {
+		clear(inverseColumn)
+		inverseColumn[index] = 1
+		matrix.solveRows(inverseColumn)
+		precisions[index] = sumFloatSquares(inverseColumn)
+	}
+	return precisions
+}
+
+// hasCollinearFeatures reports whether the mean variance inflation factor is at least minVarianceInflation.
+func (matrix squareMatrix) hasCollinearFeatures(factor squareMatrix) bool {
+	sum := 0.0
+	for index, precision := range factor.computePrecisions() {
+		sum += float64(precision * matrix.getRow(index)[index])
+	}
+	return sum >= minVarianceInflation*float64(matrix.order)
 }

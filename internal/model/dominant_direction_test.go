@@ -128,9 +128,9 @@ func checkSumsOfUnequalSites(largePatientCount int) error {
 }
 
 func TestSumsOfALargeSiteAreNotTakenForALonePatient(t *testing.T) {
-	if err := checkSumsOfUnequalSites(220); err != nil {
-		t.Error(err)
+	for _, largePatientCount := range []int{220, 1000} {
+		if err := checkSumsOfUnequalSites(largePatientCount); err != nil {
+			t.Errorf("largePatientCount=%d: %v", largePatientCount, err)
+		}
 	}
-	knownissue.ExpectFailure(t, "a site with over 1.5 times the global sums adds much of their dominant direction",
-		func() error { return checkSumsOfUnequalSites(1000) })
 }

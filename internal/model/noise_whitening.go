@@ -41,12 +41,13 @@ type whitening struct {
 // findWhitenings sets the whitening of each stack of covariance matrices, and of the means before or after it.
 func (update *update) findWhitenings() {
 	noiseRatio := update.encoding.NoiseRatio
+	weightShare := float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
 	for index := range update.tensors {
 		tensor := &update.tensors[index]
 		if noiseRatio == 0 || tensor.squaredNorm == 0 {
 			continue
 		}
-		covariances := tensor.whitenCovariances(noiseRatio)
+		covariances := tensor.whitenCovariances(noiseRatio, weightShare)
 		if covariances == nil {
 			continue
 		}
@@ -71,7 +72,7 @@ func (tensor *tensorUpdate) loadAllDifferences() (differences, trained []float64
 
 // whitenCovariances returns nil unless the last two dimensions hold positive definite matrices. A zero or unchanged
 // element off their diagonals may lack data, so such a tensor keeps its floor.
-func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
+func (tensor *tensorUpdate) whitenCovariances(noiseRatio, weightShare float64) *whitening {
 	rank := len(tensor.Shape)
 	if rank < 2 || tensor.CountElements() > maxCovarianceElementCount {
 		return nil
@@ -101,7 +102,9 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 				return nil
 			}
 			result.decompositions[len(result.factors)] = decomposition
-		} else if covariance.addsDominantDirection(difference) {
+		} else if covariance.addsDominantDirection(difference) &&
+			(!covariance.hasCollinearFeatures(factor) ||
+				!covariance.findLargestRatio(difference).indicatesPopulation(weightShare)) {
 			decomposition := covariance.decomposeDominantDirection(factor, difference, noiseRatio)
 			if decomposition == nil {
 				return nil
@@ -109,6 +112,8 @@ func (tensor *tensorUpdate) whitenCovariances(noiseRatio float64) *whitening {
 			result.decompositions[len(result.factors)] = decomposition
 			// The remainder lacks the prior's part of the direction, which is one whitened unit.
 			minVariance = decomposition.deviation * decomposition.deviation / float64(order)
+		} else if part := covariance.decomposeIsolatedDirection(difference, noiseRatio, weightShare); part != nil {
+			result.decompositions[len(result.factors)] = part
 		}
 		maxSpreads := covariance.computeMaxSpreads(factor, difference)
 		factor.solveRows(difference.values)
