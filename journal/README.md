@@ -324,6 +324,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
+| [A faulty validator could deny the credit of a replaced key (partly fixed)](bug-validator-denies-a-replaced-keys-credit.md) | |
 | [Concurrent commands used up a member's actions](bug-concurrent-commands-spend-a-members-quota.md) | |
 | [A member's workstations never learned the outcome of a lost round](bug-serial-receipt-searches-outlast-proofs.md) | |
 | [Proofs of absence still cost current rounds behind a member's slow link (partly fixed)](bug-proofs-of-absence-fill-a-members-link.md) | |

@@ -65,18 +65,29 @@ func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
 	if asFinalRefusal(err) == nil {
 		return errors.Join(errors.New("the validator has not repeated its refusal"), err)
 	}
-	if err := attempt.verifyAbsence(ctx, round, refusal.Proof, resultResponse); err != nil {
+	name := client.getNameAfter(round)
+	if err := attempt.verifyAbsence(ctx, round, name, refusal.Proof, resultResponse); err != nil {
 		return err
 	}
 	return newUncreditedError(result)
 }
 
-// verifyAbsence reads the entries of round from opening to result, and requires that the client's key signed none.
+// getNameAfter returns the workstation's name in the latest opening if that follows round, or else "".
+func (client *Client) getNameAfter(round uint64) string {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.round != nil && client.round.GetNumber() > round {
+		return client.round.enrollment.Name
+	}
+	return ""
+}
+
+// verifyAbsence requires that no entry of round from opening to result credits the client's key or name.
 func (attempt *attempt) verifyAbsence(
-	ctx context.Context, round uint64, opening *auditlog.Proof, result *protocol.Response,
+	ctx context.Context, round uint64, name string, opening *auditlog.Proof, result *protocol.Response,
 ) error {
 	return attempt.client.trust.VerifyAbsence(submission.AbsenceClaim{
-		Round: round, Key: attempt.client.key.GetPublicKey(), Opening: opening, Result: result,
+		Round: round, Key: attempt.client.key.GetPublicKey(), Name: name, Opening: opening, Result: result,
 		FetchEntries: func(start, end int64) ([][]byte, error) {
 			response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetEntries, Start: start, End: end})
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
@@ -73,5 +74,33 @@ func TestOwnValidatorProvesTheReceiptOfAReplacedKey(t *testing.T) {
 		if actual := requireValue(client.GetReceipt(ctx, 1)); actual.Entry != expected.Entry {
 			t.Errorf("the entry is %s, expected %s", actual.Entry, expected.Entry)
 		}
+	})
+}
+
+func TestValidatorCannotDenyTheCreditOfAReplacedKey(t *testing.T) {
+	runSimulated(t, "faulty own validator", func(t *testing.T) {
+		cluster := newCluster(t, 10, 11)
+		key := NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
+		opening := cluster.OpenSession(key.private.GetPublicKey()).
+			HandleRequest(t.Context(), &protocol.Request{Operation: protocol.GetOpening}, nil).Proof
+		cluster.creditRound(1, cluster.newClient(0, Config{}))
+		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = key.private.GetPublicKey() })
+		client := cluster.connectClient(Config{Key: key, Hospital: ledgertest.FormatHospital(0)})
+		cluster.creditRound(2, client)
+		cluster.setBehavior(restrictTo(editResponse(func(response *protocol.Response) {
+			*response = protocol.Response{Refusal: &protocol.Refusal{Code: protocol.RefusalLate}, Proof: opening}
+		}), protocol.GetReceipt), client.hospital)
+		if _, err := client.GetReceipt(t.Context(), 1); err != nil {
+			t.Errorf("error is %v, expected the receipt", err)
+		}
+		restarted := cluster.connectClient(Config{Key: key, Hospital: client.hospital})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		knownissue.ExpectFailure(t, "a client does not know its name before its first opening", func() error {
+			if _, err := restarted.GetReceipt(ctx, 1); isFinalFailure(err) {
+				return err
+			}
+			return nil
+		})
 	})
 }
