@@ -52,7 +52,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = auditlog.NewGenesisVerifier(parsed)
+	_, err = auditlog.NewStrictGenesisVerifier(parsed)
 	if err != nil {
 		return nil, err
 	}

@@ -173,14 +173,18 @@ func checkConflictAfterInterruption(t *testing.T, restoredRoundCount int, expect
 		previous.publishRound(4)
 	}
 	fixture.serveLogs(previous)
-	// A failed check for a fork must keep the tail too.
-	fixture.validators[0].firstServedIndex.Store(1)
-	_, err = fixture.syncLog(t)
-	requireError(t, err, nil, "")
-	fixture.validators[0].firstServedIndex.Store(0)
+	expectedText := "lost entries"
+	if errors.Is(expectedKind, ErrFork) {
+		expectedText = "neither extends the other"
+		// A failed check for a fork must keep the tail too.
+		fixture.validators[0].firstServedIndex.Store(1)
+		_, err = fixture.syncLog(t)
+		requireError(t, err, nil, "test gap")
+		fixture.validators[0].firstServedIndex.Store(0)
+	}
 	for range 2 {
 		_, err = fixture.syncLog(t)
-		requireError(t, err, expectedKind, "both checkpoints are in")
+		requireError(t, err, expectedKind, expectedText)
 		fixture.requireCopy(t, local)
 		conflict, _ := errors.AsType[*ConflictError](err)
 		actual := readTestFile(t, conflict.EvidenceDirectory, "unverified.jsonl")

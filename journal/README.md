@@ -448,6 +448,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | |
 | [Raw means in the global matrix left a lone patient visible](bug-lone-patient-beside-raw-means.md) | |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
+| [`promisecheck` did not check the resumption after an outside split](bug-promisecheck-skipped-outside-splits.md) | |
 | [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |

@@ -8,7 +8,7 @@
   even an honest validator stored and served after catching up.
 - **Fix:** Receipts, a light gateway's answers, the auditor's checkpoint and new epoch proofs from the network must also
   pass `crypto/ed25519`. Otherwise the next source is asked. A second trial showed that a genesis file with such a
-  signature made clients refuse the validator that installed it, so the `genesis` commands refuse that file.
+  signature made clients refuse the validator that installed it, so the `genesis` commands, clients and auditors refuse that file.
   Stored data is still verified under ZIP-215, because an
   earlier such signature must neither void a receipt nor keep a node from starting.
 - **Test:** The tests whose names end in `WithTorsion`.

@@ -29,7 +29,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	verifier, err := auditlog.NewGenesisVerifier(parsed)
+	verifier, err := auditlog.NewStrictGenesisVerifier(parsed)
 	if err != nil {
 		return nil, err
 	}

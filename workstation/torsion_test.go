@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/forgery"
 	"tavora.example/fedledger/internal/testing/ledgertest"
@@ -48,5 +49,23 @@ func TestEpochProofOfReceiptHasNoSignatureWithTorsion(t *testing.T) {
 		cluster.setBehavior(delayResponse, cluster.listOrder()[1:]...)
 		update := requireValue(cluster.joinRound(2, cluster.newClient(0, Config{}))[0].MaskEncoded(fillOnes))
 		cluster.requireStrictSignatures(requireValue(update.Submit(t.Context())).Epochs[0])
+	})
+}
+
+func TestClientRefusesGenesisFileWithTorsion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCluster(t, 4, 1)
+		cluster.EndEpoch()
+		client := cluster.newClient(0, Config{})
+		cluster.joinRound(2, client)
+		valid, file := client.trust.ListEpochProofs()[0], *cluster.Genesis
+		altered := forgery.AddTorsionToProof(valid, ledgertest.DeriveKey(ledgertest.FormatHospital(0)))
+		for proof, isValid := range map[auditlog.Proof]bool{valid: true, altered: false} {
+			file.Epochs = []membership.EpochProof{membership.EpochProof(proof)}
+			_, err := ParseGenesis(requireValue(file.Format()))
+			if (err == nil) != isValid {
+				t.Errorf("isValid=%t: the error is %v", isValid, err)
+			}
+		}
 	})
 }

@@ -3,7 +3,11 @@ package auditlog
 // A signer can make a signature that ZIP-215 accepts and other Ed25519 verifiers refuse. This file refuses such
 // signatures in received data that is stored or forwarded. Data that is already stored stays valid.
 
-import "fmt"
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/membership"
+)
 
 // CanonicalizeCheckpointStrict is CanonicalizeCheckpoint whose result must also pass OpenCheckpointStrict.
 func (verifier *Verifier) CanonicalizeCheckpointStrict(checkpoint string) (string, error) {
@@ -44,4 +48,16 @@ func (verifier *Verifier) requireStrictSignatures(checkpoint string) error {
 		return fmt.Errorf("%w, except under ZIP-215", err)
 	}
 	return nil
+}
+
+// NewStrictGenesisVerifier also applies ExtendStrict, because no fingerprint covers signatures.
+func NewStrictGenesisVerifier(genesis *membership.Genesis) (*Verifier, error) {
+	verifier, err := NewGenesisVerifier(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := NewVerifier(genesis.GetCommittee()).ExtendStrict(verifier.ListEpochProofs(0)); err != nil {
+		return nil, fmt.Errorf("genesis file: %w; use the export of another hospital", err)
+	}
+	return verifier, nil
 }

@@ -113,14 +113,14 @@ func replaceGenesis(path string, genesis *membership.Genesis) (*report, error) {
 }
 
 func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
+	fingerprint, err := founding.ComputeFingerprint(genesis)
+	if err != nil {
+		return nil, err
+	}
 	content, err := genesis.Format()
 	if err == nil {
 		err = durable.WriteOutputFile(path, content)
 	}
-	if err != nil {
-		return nil, err
-	}
-	fingerprint, err := founding.ComputeFingerprint(genesis)
 	if err != nil {
 		return nil, err
 	}

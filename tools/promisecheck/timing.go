@@ -119,9 +119,8 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 	delay := commits[next].executedAt.Sub(loss.end)
 	fmt.Fprintf(check.output, "no quorum for %v in round %d; first commit %v later\n",
 		loss.end.Sub(loss.start).Round(time.Millisecond), commits[next].round, delay.Round(time.Millisecond))
-	isSplit := check.hasQuorum(loss.end.Add(-drainTime), func(period faultPeriod) bool {
-		return period.Kind != "partition"
-	})
+	isNoPartition := func(period faultPeriod) bool { return period.Kind != "partition" }
+	isSplit := slices.Contains(check.splits, loss) || check.hasQuorum(loss.end.Add(-drainTime), isNoPartition)
 	if isSplit && (hasPendingWork || commits[next-1].isRecovering) {
 		check.require(promiseResume, delay <= check.maxResumeTime,
 			"the first commit is %v after the split, expected at most %v", delay, check.maxResumeTime)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -49,4 +50,14 @@ func TestRosterTimeIsBoundedWhileAQuorumIsConnected(t *testing.T) {
 	requireBroken(t, run, promiseRoster)
 	run.flags = []string{"--max-roster", "16s"}
 	requireKept(t, run, promiseRoster)
+}
+
+func TestResumptionIsCheckedAfterAnOutsideSplit(t *testing.T) {
+	run := newFixture()
+	run.setCommits(99, 126)
+	// A runner records each validator that it cannot reach as killed.
+	run.addLaterFault("kill", 2, 3)
+	requireKept(t, run, promiseStall)
+	run.flags = []string{"--split", fmt.Sprint(testStart.Unix()+100, ",", testStart.Unix()+120)}
+	requireBroken(t, run, promiseResume)
 }

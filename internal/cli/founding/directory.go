@@ -117,7 +117,7 @@ func PrepareValidator(directory string, genesis *membership.Genesis, firstModel 
 	}
 	configuration := loaded
 	configuration.BootstrapPeer = cmp.Or(bootstrapPeer, loaded.BootstrapPeer)
-	_, epochError := newStrictVerifier(genesis)
+	_, epochError := ComputeFingerprint(genesis)
 	if err := errors.Join(configuration.Validate(), genesis.VerifySignatures(), epochError); err != nil {
 		return err
 	}

@@ -14,23 +14,11 @@ import (
 
 // ComputeFingerprint returns the digest that hospitals compare. It covers the charter and the epochs of genesis.
 func ComputeFingerprint(genesis *membership.Genesis) (wire.Digest, error) {
-	verifier, err := newStrictVerifier(genesis)
+	verifier, err := auditlog.NewStrictGenesisVerifier(genesis)
 	if err != nil {
 		return wire.Digest{}, err
 	}
 	return verifier.ComputeFingerprint(), nil
-}
-
-// newStrictVerifier also refuses an epoch proof that clients would refuse, because no fingerprint covers signatures.
-func newStrictVerifier(genesis *membership.Genesis) (*auditlog.Verifier, error) {
-	verifier, err := auditlog.NewGenesisVerifier(genesis)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := auditlog.NewVerifier(genesis.GetCommittee()).ExtendStrict(verifier.ListEpochProofs(0)); err != nil {
-		return nil, fmt.Errorf("genesis file: %w; use the export of another hospital", err)
-	}
-	return verifier, nil
 }
 
 // LoadTrust returns the genesis file of the validator in directory, and the verifier of all epochs that the validator
