@@ -1,0 +1,49 @@
+# Runs of protocol 4 on one machine
+
+The machine had 32 cores, and small tests ran beside each run. Each result is the first. "Checked" means that the runner and the outside checker passed.
+
+## The fault run
+
+`tools/fault-run.sh` ran with a network namespace for each machine, uplinks of 50 to 1,000 Mbit/s without delay, dropped packets for the partitions, and SIGKILL for the power cuts.
+
+**60 validators, 20 members and 80 standbys (715e9b4).** All 6 rounds published, with 13,789 credits; checked. `promisecheck` kept 25 promises, and the longest close with a quorum took 9.6 s.
+
+- **The first commit came 40 s after the split,** where `promisecheck` allows 5 s. It [did not apply that limit](bug-promisecheck-skipped-outside-splits.md), and now fails this record.
+  In 20 of those seconds, 95,330 incoming connections ended with EOF, the load average was about 440, and validators kept losing each other.
+  With 10 validators the delay was 0.5 s. That suggests that the reconnections of all clients saturate one machine, but it is not shown.
+- 183 workstations of four hospitals got no receipt; the outside checker counts 299. Both checkers excuse them, because the runners had recorded outages of their validators.
+
+**10 validators (40afe5a).** All 6 rounds published, and `promisecheck` reported a block that one half executed 4.9 s into the split.
+The split began 150 ms after a commit, and that half executed the block within 0.3 s of a change of leader. The other half accepted it after the split, and the logs agree.
+The logs suggest that a late vote completed those that had crossed before the split. The checker assumes that this takes at most 2 s, and is unchanged.
+
+## Scenarios at ade128f
+
+All are checked.
+
+| Scenario | Worst `round_s` |
+|---|---|
+| `close-bound` with 500,000 parameters | 26.8 |
+| `byzantine` | 15.9 |
+| `crashes` | 20.9 |
+| `members` | 2.2 |
+| `two-giants` | 8.2 |
+| `skewed` | 6.8 |
+| `too-few-survivors` | 7.2 |
+
+The longest close of `close-bound` took 22.3 s. The bound for that size is 98 s at 1 Gbit/s; the run had no link limit. No larger model was tried.
+
+## Combinations of the simulator's flags
+
+`tools/sweep.sh` has few combinations. All 28, with 4 to 7 validators, gave 2 failures in 5,040 schedules at 40afe5a, and 4 in 6,720 at 8bd631e.
+Three were [reordered heartbeats](bug-reordered-heartbeats-discard-check-ins.md), and three were errors of the checker. Each needed `--links` with another flag.
+
+## Cost
+
+The worst `round_s` of `full-count`, as the median and range of three alternating runs:
+
+| Commit | Time | 275925f |
+|---|---|---|
+| 68e5690 | 7.3 (7.3 to 8.6) | 6.8 (6.8 to 7.1) |
+| 40afe5a | 7.57 (7.31 to 7.79) | 7.33 (7.08 to 7.86) |
+| 4506ed5 | 8.05 (7.82 to 8.11) | 7.63 (7.29 to 7.95) |
