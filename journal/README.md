@@ -448,6 +448,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | The cost for large sites, by [the exemption of populations](bug-dominant-direction-noise-on-populations.md) |
 | [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | |
 | [Raw means in the global matrix left a lone patient visible](bug-lone-patient-beside-raw-means.md) | |
+| [The noise on an isolated direction kept XᵀX of equal sites ruined](bug-isolated-direction-ruins-equal-sites.md) | |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
 | [`promisecheck` did not check the resumption after an outside split](bug-promisecheck-skipped-outside-splits.md) | |
 | [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |

@@ -90,8 +90,20 @@ func (matrix squareMatrix) decomposeIsolatedDirection(
 		return nil
 	}
 	decomposition := matrix.newRankOneDecomposition(ratio.vector, difference, noiseRatio)
-	if decomposition != nil {
+	if decomposition != nil && matrix.hasSingleFactor(difference) {
 		decomposition.deviation = max(decomposition.deviation, noiseRatio*minDisclosingChange)
 	}
 	return decomposition
+}
+
+// maxResidualCorrelation limits a feature's mean sum of squared correlations without the dominant direction.
+const maxResidualCorrelation = 1.5
+
+// hasSingleFactor reports whether the positive definite matrix has little correlation besides its dominant direction.
+// With further factors, the least deviation of an isolated direction would cause such a direction in the next round.
+func (matrix squareMatrix) hasSingleFactor(difference squareMatrix) bool {
+	factor, _ := matrix.computeCholeskyFactor()
+	decomposition := matrix.decomposeDominantDirection(factor, difference, 0)
+	return decomposition == nil ||
+		sumValues(decomposition.remainder.sumSquaredCorrelations()) <= maxResidualCorrelation*float64(matrix.order)
 }
