@@ -17,7 +17,8 @@ Going by the code, the noise rotates the global dominant direction, so that each
 
 **Test.** `TestUncenteredMomentsOfSeveralFactorsConvergeAtEqualSites` failed before, in 26 of 32 seeds with two factors and in 27 with four.
 
-**Cost.** A lone patient under a prior with further strong correlations loses the floor too. Each matrix with an isolated direction needs another factorization and decomposition, which were not timed.
+**Cost.** A lone patient under a prior with further strong correlations can lose the floor too. In one run of 24 patients under a banded prior, the median error in round 1 went from 1.23 to 0.90 deviations with 24 features, and from 1.13 to 1.17 with 12, where 1 is a guess.
+Each matrix with an isolated direction needs another factorization and decomposition, which were not timed.
 
 **Failed attempt.** Without any floor, the error of a lone patient's values in round 1 fell from 0.96 to 0.47 deviations, and `TestFirstModelWithRawMeansDoesNotDiscloseALonePatient` failed.
 
