@@ -77,3 +77,17 @@ The plain average itself converges to the patient, so any encoding that converge
 | Coefficients beside their Hessian | 85.1 | −1.3 | −1.3 |
 | Transition counts (100 less the total variation) | 72.4 | −0.3 | −1.8 |
 | Deaths and patients at risk (survival after a year) | 53.9 | −41.8 | +1.3 |
+
+## Further kinds on real processes
+
+Each figure is one run with 4 workstations, of which one has 8 rare codes in every round. Scores are means of rounds 12 to 16, in %. Errors are those of the model of round 16 alone, so they show what adds up over the rounds.
+
+| Model | Plain | 275925f | Now | Errors of 275925f | Errors now |
+|---|---|---|---|---|---|
+| Low-rank adapter (LoRA) | 94.7 | 94.8 | 94.6 | 0 | 25 |
+| GRU on visits | 92.4 | 91.9 | 92.0 | 25 | 25 |
+| Autoencoder (precision of 5 codes; errors in its decoder) | 70.3 | 70.4 | 70.9 | 0 | 0 |
+| Hidden Markov model | 91.5 | 91.4 | 91.3 | 0 | 0 |
+| Principal components (share of the best variance) | 98.6 | 98.3 | 98.3 | 100 | 100 |
+
+These runs precede the fix for [topic models](bug-floor-vanished-in-topic-models.md), which have their own figures.

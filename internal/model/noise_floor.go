@@ -84,6 +84,8 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 		return
 	}
 	tensor.isSecondTermOmitted = tensor.hasUnequalUnits(quartile, activeCount)
+	histogram = tensor.excludeVanishingCells(histogram, blocks)
+	quartile, _ = histogram.findQuantile(0.25)
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
 	rootMeanSquare := math.Sqrt(tensor.squaredNorm / float64(activeCount))
