@@ -449,6 +449,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | |
 | [Raw means in the global matrix left a lone patient visible](bug-lone-patient-beside-raw-means.md) | |
 | [The noise on an isolated direction kept XᵀX of equal sites ruined](bug-isolated-direction-ruins-equal-sites.md) | |
+| [A strongly correlated prior leaves a lone patient visible in round 1](bug-lone-patient-under-a-correlated-prior.md) | |
+| [The noise floor vanished in topic models](bug-floor-vanished-in-topic-models.md) | |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
 | [`promisecheck` did not check the resumption after an outside split](bug-promisecheck-skipped-outside-splits.md) | |
 | [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |
