@@ -12,9 +12,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxPrefixHashCount bounds a consistency proof, which has one hash for each level of the tree and one more.
-const maxPrefixHashCount = 64
-
 // The process shares an answer among its workstations, which may have no other gateway. So each query here verifies at
 // least what a workstation does, or is single-use.
 
@@ -31,13 +28,27 @@ func (reader *reader) readOpening(minRound uint64) *answer {
 func (reader *reader) readPrefix(roundNumber uint64, knownSize int64) *answer {
 	request := protocol.Request{Operation: protocol.GetOpening, Round: roundNumber, KnownSize: knownSize}
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
-		// A workstation ignores an invalid prefix, so only its size matters here.
-		if prefix := response.Prefix; prefix != nil && len(prefix.Path) > maxPrefixHashCount {
-			return nil, fmt.Errorf("the prefix has %d hashes, expected at most %d",
-				len(prefix.Path), maxPrefixHashCount)
+		entry, err := verifyEntry[auditlog.Header](trust, response.Proof, auditlog.TypeRoundOpen, roundNumber)
+		if err != nil {
+			return nil, err
 		}
-		return verifyEntry[auditlog.Header](trust, response.Proof, auditlog.TypeRoundOpen, roundNumber)
+		return entry, verifyPrefix(response, knownSize)
 	})
+}
+
+// verifyPrefix requires that response, whose Proof is verified, proves the root of the first knownSize entries. Only
+// the workstation knows which root to expect.
+func verifyPrefix(response *protocol.Response, knownSize int64) error {
+	head, _ := auditlog.ParseHead(response.Proof.GetCheckpoint()) // verifyEntry has parsed it.
+	switch {
+	case knownSize < 1 || knownSize >= head.Size:
+		response.Prefix = nil
+		return nil
+	case response.Prefix == nil:
+		return errMissingPrefix
+	}
+	_, err := auditlog.IsExtension(head, auditlog.Head{Size: knownSize}, response.Prefix)
+	return err
 }
 
 // readRoster reads the roster that follows opening. The value is a *round.Roster.

@@ -27,6 +27,10 @@ var errUnproven = errors.New("the answer has no proof")
 // validators, because an honest one sends it only if the client's key has no receipt under a former name.
 var errOtherSigner = errors.New("another key has signed the receipt")
 
+// errMissingPrefix is the verdict on an opening without the requested prefix. It needs f+1 validators, because an
+// honest one omits only a prefix that lies in a gap of its log.
+var errMissingPrefix = errors.New("the opening has no prefix")
+
 // errBehind is the verdict on a valid answer that is older than the client expects. Its value is the size of its log.
 var errBehind = errors.New("the answer is older than the client expects")
 
@@ -114,6 +118,7 @@ func (reader *reader) read(asked query) *answer {
 		reader.lookups[id] = found
 	}
 	found.readAt = now
+	found.verify = asked.verify // It holds the client's name, which can change while the lookup is retained.
 	if found.answer == nil && found.startedAt.IsZero() {
 		found.startedAt, found.queuedAt, found.awaitedAt = now, now, time.Time{}
 		found.firstSource = identity.PublicKey{}
@@ -198,7 +203,7 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 		return
 	}
 	asked.isChecking[from] = true
-	verifier := light.trust.verifier
+	verifier, verify := light.trust.verifier, asked.verify
 	checked := &answer{Response: received.Response}
 	*checked.SelectBody(asked.Request.Operation) = body
 	light.Host.Go(func() func() {
@@ -206,9 +211,9 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 		err := verified.FollowEpochsStrict(checked.Epochs)
 		checked.Epochs = nil
 		if err == nil {
-			checked.value, err = asked.verify(verified, &checked.Response)
+			checked.value, err = verify(verified, &checked.Response)
 		}
-		if (err == nil || errors.Is(err, errOtherSigner)) && checked.Proof != nil {
+		if (err == nil || needsVoteOnEntry(err)) && checked.Proof != nil {
 			// Padding passes verification, and could make each response to a workstation exceed its size limit.
 			canonical, proofErr := verified.GetVerifier().CanonicalizeProofStrict(*checked.Proof)
 			*checked.Proof, err = canonical, cmp.Or(proofErr, err)
@@ -233,7 +238,7 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 			return
 		}
 	// One validator's refusal must not end a vote on a receipt.
-	case errors.Is(verdict, errOtherSigner), verdict == nil && checked.Refusal != nil && asked.hasReceiptVotes():
+	case needsVoteOnEntry(verdict), verdict == nil && checked.Refusal != nil && asked.hasReceiptVotes():
 		// The checkpoints of honest validators can differ, so the vote is on the entry alone.
 		if asked.addVote(from, wire.HashBytes([]byte(checked.Proof.Entry))) < light.context.Committee.GetThreshold() {
 			return
@@ -265,6 +270,11 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 	asked.startedAt = time.Time{}
 	asked.latestBehind = nil
 	clear(asked.votes)
+}
+
+// needsVoteOnEntry reports whether verdict is on an answer with a verified Proof that f+1 validators must send.
+func needsVoteOnEntry(verdict error) bool {
+	return errors.Is(verdict, errOtherSigner) || errors.Is(verdict, errMissingPrefix)
 }
 
 func (lookup *lookup) hasReceiptVotes() bool {

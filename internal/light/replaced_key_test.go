@@ -97,3 +97,29 @@ func TestKeysThatSwapNamesKeepTheirReceiptsOfThePreviousRound(t *testing.T) {
 		}
 	}
 }
+
+func TestEnrolledKeyThatTakesOverANameGetsItsEarlierReceipt(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	predecessor, successor := fixture.own[0], fixture.own[1]
+	fixture.RunRound(append([]*nodetest.Workstation{predecessor}, fixture.others...)...)
+	request := protocol.Request{Operation: protocol.GetReceipt, Round: 1}
+	if fixture.member.Call(successor.Key, request).Refusal == nil {
+		t.Fatal("the key gets a receipt under its first name, expected a refusal")
+	}
+	expected := fixture.member.Call(predecessor.Key, request).Proof.Entry
+	entry, err := auditlog.ParseEntry[auditlog.Contribution]([]byte(expected), auditlog.TypeContribution)
+	fixture.RequireNoError(err)
+	opening := fixture.member.Call(successor.Key, protocol.Request{Operation: protocol.GetOpening})
+	fixture.member.BroadcastPayload(2, protocol.PayloadGovernance, governance.Submission{Action: governance.Action{
+		Enroll: []governance.Enrollment{
+			{Name: entry.Workstation, Key: successor.Key.GetPublicKey(), MaxSampleCount: 1},
+			{Name: opening.Enrollment.Name, Key: predecessor.Key.GetPublicKey(), MaxSampleCount: 1},
+		},
+	}})
+	fixture.WaitUntil("round 3", func() bool { return fixture.member.Core.GetStatus().Round == 3 })
+	for index, workstation := range fixture.own[:2] {
+		if actual := fixture.member.Call(workstation.Key, request).Proof.Entry; actual != expected {
+			t.Errorf("key %d gets the entry %s, expected %s", index, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package light_test
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestFaultySourceCannotWithholdThePrefixOfAnOpening(t *testing.T) {
+	for name, falsify := range map[string]func(*protocol.Response){
+		"omitted":    func(response *protocol.Response) { response.Prefix = nil },
+		"wrong root": func(response *protocol.Response) { response.Prefix.Root[0]++ },
+		"wrong size": func(response *protocol.Response) { response.Prefix.Size++ },
+	} {
+		fixture := newFixture(t).startMember()
+		key := fixture.own[0].Key
+		checkpoint := fixture.member.Call(key, protocol.Request{Operation: protocol.GetCheckpoint}).Checkpoint
+		pinned, err := auditlog.ParseHead(checkpoint)
+		fixture.RequireNoError(err)
+		fixture.RunRound(fixture.Workstations...)
+		fixture.falsifyAnswers(func(response *protocol.Response) {
+			if response.Prefix != nil {
+				falsify(response)
+			}
+		})
+		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSize: pinned.Size}
+		response := fixture.member.Call(key, request)
+		head, err := auditlog.ParseHead(response.Proof.GetCheckpoint())
+		fixture.RequireNoError(err)
+		if isExtension, err := auditlog.IsExtension(head, pinned, response.Prefix); !isExtension {
+			t.Errorf("%s: the opening does not extend the pinned checkpoint: %v", name, err)
+		}
+	}
+}
+
+// An honest validator omits a prefix that lies in a gap of its log.
+func TestOpeningIsServedIfNoValidatorHasThePrefix(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	fixture.RunRound(fixture.Workstations...)
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		if message := envelope.Message; message.Kind == wire.KindQueryAnswer {
+			answer := nodetest.Decode[protocol.QueryAnswer](message.Header)
+			answer.Response.Prefix = nil
+			envelope.Message = wire.NewMessage(message.Kind, answer).WithBody(message.Body)
+		}
+	}
+	for _, knownSize := range []int64{-1, 1, 1 << 40} {
+		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSize: knownSize}
+		if response := fixture.member.Call(fixture.own[0].Key, request); response.Opening == nil {
+			t.Errorf("KnownSize %d gets refusal %v, expected the opening", knownSize, response.Refusal)
+		}
+	}
+}
