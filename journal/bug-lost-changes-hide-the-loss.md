@@ -21,6 +21,9 @@ One current validator that is ready in the latest epoch overrules them. Trust ne
 **Cost.** An optional field in an agent's `trust.json` and in a light gateway's stored round. A light gateway without a quorum spends 3 s of every 12 on
 former addresses, so it can reach a moved validator that much later. f faulty validators can cause a false report if they also keep an honest one
 [misled in an ended epoch](../docs/trust.md#what-remains-assumed) with retired keys, and no ready validator of the current epoch answers.
+More than f current validators on disk snapshots of an ended epoch cause a report too, even if others still store the later history. That exceeds the fault limit, and a quorum
+of that epoch does run without the verified rounds. If an unready validator could overrule them, one forgotten validator with a lost key would hide a true loss.
+`TestSnapshotsOfAnEndedEpochHaltAClientOnlyBeyondTheFaultLimit` shows the boundary.
 
 **Open.** If at most f current keys answer, as after three lost replacements among four, there is still no report. f faulty validators with the retired
 keys could give the same answers while the others are unreachable, so a report would let them stop a workstation without any honest validator's word.

@@ -3,8 +3,13 @@
 - **Found by** a model, while it fixed [the substituted receipt](bug-validator-substitutes-a-colleagues-receipt.md). Only a test has shown it.
 - **Symptom.** `GetReceipt` gave a final `late` for a round that an earlier key of the name had earned. The log was right.
 - **Cause.** The proof of absence covered only the current key's signature.
-- **Fix.** It also covers the name that came with the client's latest opening.
-- **Test.** `workstation.TestValidatorCannotDenyTheCreditOfAReplacedKey`.
-- **Cost.** A client that has not yet seen its new name needs f+1 refusals for a round in which another key earned under its former name.
-- **Open.** No opening certifies the name. Before its first opening the client has none, which is the test's expected failure, and it believes its own hospital's statement.
+- **Fix.** It also covers the names in the client's latest opening and latest receipt. No opening certifies a name, so a client whose key is neither
+  in the genesis file nor in a verified receipt needs f+1 refusals. It accepts a proof only if no other gateway is usable and none has sent another key's receipt.
+  The round of its own check-in or upload is exempt.
+- **Tests.** `workstation.TestValidatorCannotDenyTheCreditOfAReplacedKey`, `TestMisstatedNameDoesNotDenyTheCreditOfAReplacedKey`
+  and `TestNewKeyLearnsOfAMissingCreditBeforeItsFirstCredit`.
+- **Cost.** Until its first receipt after a start, such a client asks f+1 validators about each uncredited round. Behind a firewall that drops packets, that took 3.4 s in virtual time.
+  A client that has no receipt of its new name yet needs f+1 refusals for a round in which another key earned under its former name.
+- **Open.** Before its first receipt of the name, a client can still be misled if it reaches no honest validator, or if its key is certified under another name.
   To require f+1 refusals there would leave a client behind a firewall without an outcome.
+  `TestOnlyGatewayCannotDenyAReplacedKeysCreditBeforeTheFirstCredit` is expected to fail.

@@ -10,3 +10,4 @@
   and `light.TestFaultyValidatorCannotGiveARenamedKeyTheReceiptOfItsNewName`.
 - **Cost.** Only for a replaced key's receipt: the client reads the round's entries, and a light gateway asks f+1 validators.
 - **Unchanged.** Taking a name replaces its key. So for an earlier round in which the new key earned nothing, it gets the name's receipt, from honest validators too.
+  That is intended, because credit belongs to the name: see [the protocol](../docs/protocol.md#5-receipt) and `light.TestEnrolledKeyThatTakesOverANameGetsItsEarlierReceipt`.

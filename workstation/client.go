@@ -269,10 +269,26 @@ func (client *Client) getRoundTimeout() time.Duration {
 // GetReceipt waits until the workstation is credited in round, or returns an *OutcomeError once it cannot be.
 // It needs no secret of the round, so it works after a restart. If the validators refuse the question itself, as after
 // the workstation's revocation, the error is ErrReceiptDenied and the outcome is unknown.
+//
+// Credit belongs to a name. For a round in which the key earned nothing, the result is the receipt that an earlier key
+// of its current name has earned. The call then waits until this client has verified a later receipt of that name.
 func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, error) {
+	return client.fetchReceipt(ctx, round, true)
+}
+
+// fetchReceipt is GetReceipt. mayPrecedeEnrollment is false for a round that the client has entered with its own key.
+func (client *Client) fetchReceipt(ctx context.Context, round uint64, mayPrecedeEnrollment bool) (*Receipt, error) {
+	var hasForeignReceipt atomic.Bool
 	options := operation{
 		name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
-		proveRefusal: func(ctx context.Context, attempt *attempt) error { return attempt.proveNoCredit(ctx, round) },
+		proveRefusal: func(ctx context.Context, attempt *attempt) error {
+			// Any entry may then be a replaced key's, so f+1 must refuse unless no other gateway answers.
+			if mayPrecedeEnrollment && !client.hasCertifiedName() &&
+				(!attempt.isOnlyUsableGateway || hasForeignReceipt.Load()) {
+				return errUncertifiedName
+			}
+			return attempt.proveNoCredit(ctx, round)
+		},
 	}
 	receipt, err := runWithFailover(ctx, client, options,
 		func(ctx context.Context, attempt *attempt) (*Receipt, error) {
@@ -280,7 +296,11 @@ func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, e
 			if err != nil {
 				return nil, err
 			}
-			return attempt.verifyFetchedReceipt(ctx, response, round)
+			receipt, err := attempt.verifyFetchedReceipt(ctx, response, round)
+			if errors.Is(err, submission.ErrForeignReceipt) {
+				hasForeignReceipt.Store(true)
+			}
+			return receipt, err
 		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && failure.Outcome == OutcomeRefused {
 		return nil, fmt.Errorf("round %d: %w: %s", round, ErrReceiptDenied, failure.Reason)

@@ -31,7 +31,7 @@ func (round *Round) confirmFailure(ctx context.Context, err error) error {
 	if !isFinalFailure(err) || wasRosterOpen || errors.Is(err, submission.ErrNotOnRoster) {
 		return err
 	}
-	_, receiptErr := round.client.GetReceipt(ctx, round.GetNumber())
+	_, receiptErr := round.client.fetchReceipt(ctx, round.GetNumber(), false)
 	switch {
 	case receiptErr == nil:
 		round.wasCredited.Store(true)

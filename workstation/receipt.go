@@ -112,7 +112,7 @@ func (attempt *attempt) proveKeyAbsence(ctx context.Context, round uint64) error
 	if err != nil {
 		return err
 	}
-	return attempt.verifyAbsence(ctx, round, "", opening.Proof, result)
+	return attempt.verifyAbsence(ctx, round, nil, opening.Proof, result)
 }
 
 // buildReceipt pins and returns the receipt of entry, which response has proven.

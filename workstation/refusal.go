@@ -12,6 +12,8 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
+var errUncertifiedName = errors.New("a proof of absence needs a certified name of the workstation")
+
 // withProofRequest extends run: a validator that refuses is asked for a proof if the state machine says so.
 func withProofRequest[T any](run exchange[T]) exchange[T] {
 	return func(ctx context.Context, attempt *attempt) (T, error) {
@@ -26,6 +28,7 @@ func withProofRequest[T any](run exchange[T]) exchange[T] {
 		if request == failover.ProofSkipped {
 			return value, err
 		}
+		attempt.isOnlyUsableGateway = request == failover.ProofAwaited
 		if request == failover.ProofWithTimeout {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, pool.silenceTimeout)
@@ -65,29 +68,38 @@ func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
 	if asFinalRefusal(err) == nil {
 		return errors.Join(errors.New("the validator has not repeated its refusal"), err)
 	}
-	name := client.getNameAfter(round)
-	if err := attempt.verifyAbsence(ctx, round, name, refusal.Proof, resultResponse); err != nil {
+	names := client.listNamesAfter(round)
+	if err := attempt.verifyAbsence(ctx, round, names, refusal.Proof, resultResponse); err != nil {
 		return err
 	}
 	return newUncreditedError(result)
 }
 
-// getNameAfter returns the workstation's name in the latest opening if that follows round, or else "".
-func (client *Client) getNameAfter(round uint64) string {
+// listNamesAfter returns the workstation's names in its latest receipt and the latest opening, if those follow round.
+func (client *Client) listNamesAfter(round uint64) (names []string) {
+	if credit := client.latestCredit.Load(); credit != nil && credit.Round > round {
+		names = append(names, credit.Workstation)
+	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.round != nil && client.round.GetNumber() > round {
-		return client.round.enrollment.Name
+		names = append(names, client.round.enrollment.Name)
 	}
-	return ""
+	return names
 }
 
-// verifyAbsence requires that no entry of round from opening to result credits the client's key or name.
+// hasCertifiedName reports whether the genesis file or a verified receipt states a name of the client's key.
+func (client *Client) hasCertifiedName() bool {
+	_, isFounder := client.genesis.directory.FindWorkstation(client.key.GetPublicKey())
+	return isFounder || client.latestCredit.Load() != nil
+}
+
+// verifyAbsence requires that no entry of round from opening to result credits the client's key or names.
 func (attempt *attempt) verifyAbsence(
-	ctx context.Context, round uint64, name string, opening *auditlog.Proof, result *protocol.Response,
+	ctx context.Context, round uint64, names []string, opening *auditlog.Proof, result *protocol.Response,
 ) error {
 	return attempt.client.trust.VerifyAbsence(submission.AbsenceClaim{
-		Round: round, Key: attempt.client.key.GetPublicKey(), Name: name, Opening: opening, Result: result,
+		Round: round, Key: attempt.client.key.GetPublicKey(), Names: names, Opening: opening, Result: result,
 		FetchEntries: func(start, end int64) ([][]byte, error) {
 			response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetEntries, Start: start, End: end})
 			if err != nil {

@@ -96,11 +96,81 @@ func TestValidatorCannotDenyTheCreditOfAReplacedKey(t *testing.T) {
 		restarted := cluster.connectClient(Config{Key: key, Hospital: client.hospital})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		knownissue.ExpectFailure(t, "a client does not know its name before its first opening", func() error {
-			if _, err := restarted.GetReceipt(ctx, 1); isFinalFailure(err) {
+		if _, err := restarted.GetReceipt(ctx, 1); isFinalFailure(err) {
+			t.Errorf("error before the first opening is %v, expected no final failure", err)
+		}
+	})
+}
+
+// denyReplacedCredit credits workstation 0 in round 1 and replaces its key. It returns a client with the new key, whose
+// own validator denies that credit and misstates the workstation's name.
+func (cluster *cluster) denyReplacedCredit() *Client {
+	key := NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
+	opening := cluster.OpenSession(key.private.GetPublicKey()).
+		HandleRequest(cluster.t.Context(), &protocol.Request{Operation: protocol.GetOpening}, nil).Proof
+	cluster.creditRound(1, cluster.newClient(0, Config{}))
+	cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = key.private.GetPublicKey() })
+	client := cluster.connectClient(Config{Key: key, Hospital: ledgertest.FormatHospital(0)})
+	cluster.setBehavior(func(
+		_ context.Context, request *protocol.Request, serve func() *protocol.Response,
+	) (*protocol.Response, error) {
+		if request.Operation == protocol.GetReceipt {
+			return &protocol.Response{Refusal: &protocol.Refusal{Code: protocol.RefusalLate}, Proof: opening}, nil
+		}
+		response := serve()
+		if response != nil && response.Enrollment != nil {
+			response.Enrollment.Name = "misstated"
+		}
+		return response, nil
+	}, client.hospital)
+	return client
+}
+
+func TestMisstatedNameDoesNotDenyTheCreditOfAReplacedKey(t *testing.T) {
+	runSimulated(t, "before the first credit", func(t *testing.T) {
+		client := newCluster(t, 10, 11).denyReplacedCredit()
+		requireValue(client.WaitForRound(t.Context(), 2))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := client.GetReceipt(ctx, 1); isFinalFailure(err) {
+			t.Errorf("error is %v, expected no final failure", err)
+		}
+	})
+	runFirewalled(t, "after the first credit", func(t *testing.T, cluster firewalledCluster) {
+		client := cluster.denyReplacedCredit()
+		cluster.creditRound(2, client)
+		if _, err := client.GetReceipt(cluster.ctx, 1); isFinalFailure(err) {
+			t.Errorf("error is %v, expected no final failure", err)
+		}
+	})
+}
+
+func TestOnlyGatewayCannotDenyAReplacedKeysCreditBeforeTheFirstCredit(t *testing.T) {
+	runFirewalled(t, "faulty own validator", func(t *testing.T, cluster firewalledCluster) {
+		client := cluster.denyReplacedCredit()
+		knownissue.ExpectFailure(t, "nothing certifies the name of a key before its first credit", func() error {
+			if _, err := client.GetReceipt(cluster.ctx, 1); isFinalFailure(err) {
 				return err
 			}
 			return nil
 		})
 	})
+}
+
+func TestNewKeyLearnsOfAMissingCreditBeforeItsFirstCredit(t *testing.T) {
+	checkOutcome := func(t *testing.T, cluster *cluster) {
+		cluster.creditRound(1, cluster.newClient(10, Config{}))
+		key := NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
+		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = key.private.GetPublicKey() })
+		client := cluster.connectClient(Config{Key: key, Hospital: ledgertest.FormatHospital(0)})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*silenceTimeout)
+		defer cancel()
+		startedAt := time.Now()
+		if _, err := client.GetReceipt(ctx, 1); GetOutcome(err) != OutcomeLate {
+			t.Errorf("error is %v, expected outcome %s", err, OutcomeLate)
+		}
+		t.Logf("outcome after %v", time.Since(startedAt))
+	}
+	runSimulated(t, "open network", func(t *testing.T) { checkOutcome(t, newCluster(t, 10, 11)) })
+	runFirewalled(t, "firewall", func(t *testing.T, cluster firewalledCluster) { checkOutcome(t, cluster.cluster) })
 }

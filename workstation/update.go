@@ -56,7 +56,7 @@ func (update *Update) Submit(ctx context.Context) (*Receipt, error) {
 		return receipt, err
 	}
 	// Gateways take no more uploads, but a batch that is already countersigned may still be finalized.
-	receipt, receiptErr := client.GetReceipt(ctx, round)
+	receipt, receiptErr := client.fetchReceipt(ctx, round, false)
 	switch GetOutcome(receiptErr) {
 	case OutcomeFinalized:
 		return update.keepFirstReceipt(receipt), nil

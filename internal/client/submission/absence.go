@@ -14,8 +14,8 @@ import (
 type AbsenceClaim struct {
 	Round uint64
 	Key   identity.PublicKey
-	// Name, unless empty, must have no contribution either, which a replaced key may have signed.
-	Name string
+	// Names must have no contribution either, which a replaced key may have signed.
+	Names []string
 	// Opening is the proof of the round_open entry, from the refusal of protocol.GetReceipt.
 	Opening *auditlog.Proof
 	// Result is the answer to protocol.GetResult.
@@ -25,7 +25,7 @@ type AbsenceClaim struct {
 }
 
 // VerifyAbsence reads all entries from the round's opening to its certified result, and requires that none of them is
-// a contribution signed by claim.Key or credited to claim.Name. It holds one response in memory at a time.
+// a contribution signed by claim.Key or credited to claim.Names. It holds one response in memory at a time.
 func (trust *Trust) VerifyAbsence(claim AbsenceClaim) error {
 	if _, err := trust.VerifyResult(claim.Result, claim.Round); err != nil {
 		return err
@@ -57,7 +57,8 @@ func (trust *Trust) VerifyAbsence(claim AbsenceClaim) error {
 		for _, entry := range entries {
 			credit, err := auditlog.ParseEntry[auditlog.Contribution](entry, auditlog.TypeContribution)
 			// The key may have been enrolled at any hospital in that round.
-			if err == nil && (credit.Workstation == claim.Name || isSignedBy(credit, domain, claim.Key)) {
+			if err == nil &&
+				(slices.Contains(claim.Names, credit.Workstation) || isSignedBy(credit, domain, claim.Key)) {
 				return fmt.Errorf("entry %d credits the workstation in round %d", frontier.Size, claim.Round)
 			}
 			frontier.Append(entry)
