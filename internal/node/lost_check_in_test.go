@@ -82,7 +82,7 @@ type dataLoss struct {
 	// store or, if isCopied, with an unmarked copy.
 	restoredCount int
 	isCopied      bool
-	// saveError is that of each validator's ReleaseStore in round 2.
+	// saveError is that of each validator's ReleaseStore in round 2. If it is not nil, they hold no record.
 	saveError error
 }
 
@@ -96,6 +96,9 @@ func checkLostCheckInIsRefused(t *testing.T, loss dataLoss) {
 	backups := cloneDisks(cluster)
 	for _, directory := range directories {
 		directory.SaveError = loss.saveError
+		if loss.saveError != nil {
+			_ = directory.DeleteRelease() // It never fails.
+		}
 	}
 	dropout := cluster.Workstations[3]
 	survivors := cluster.Workstations[:3]

@@ -136,21 +136,25 @@ func (guard *releaseGuard) approveRelease(closure *round.Closure) (saveRelease f
 	}, true
 }
 
-// saveReleaseLocked deletes a record that it cannot replace, because loadRelease takes a missing one for a release in
-// any round.
+// saveReleaseLocked stops the validator if it cannot replace a usable record, which therefore stays current. Deleting
+// that record would cost the shares and shards at the next start. Without a usable record, the validator continues.
 func (guard *releaseGuard) saveReleaseLocked(number uint64, closure wire.Digest) (isSaved bool) {
-	guard.savedRound = number
 	err := guard.ReleaseStore.SaveRelease(number, closure)
-	if err == nil {
-		return true
+	isSaved = err == nil
+	if !isSaved {
+		_, _, loadErr := guard.ReleaseStore.LoadRelease()
+		if errors.Is(loadErr, fs.ErrNotExist) {
+			guard.Logger.Warn("cannot record the release of shares, so a restart may cost the share key", "error", err)
+			// A power loss could return a damaged record to its earlier content.
+			err = guard.ReleaseStore.DeleteRelease()
+		}
 	}
-	guard.Logger.Warn("cannot record the release of shares, so a restart may cost the share key", "error", err)
-	err = guard.ReleaseStore.DeleteRelease()
 	if err != nil {
 		panic(&store.Failure{
 			Operation: "update the record of released shares, for which the validator directory must be writable",
 			Cause:     err,
 		})
 	}
-	return false
+	guard.savedRound = number
+	return isSaved
 }
