@@ -32,6 +32,7 @@ func TestUploadIsRepeatedAtAGatewayThatRestartsWithinTheGracePeriod(t *testing.T
 		for _, times := range []struct{ crashOffset, downtime time.Duration }{
 			{-2 * second, 19 * second / 10}, {-3 * second / 2, 2 * second}, {-3 * second / 2, 7 * second},
 			{second / 4, second / 4}, {second / 4, 2 * second}, {second / 4, 7 * second},
+			{-6 * second, 7 * second}, {-11 * second, 16 * second},
 		} {
 			t.Run(fmt.Sprint(name, times), func(t *testing.T) {
 				t.Parallel()
@@ -53,10 +54,10 @@ func TestUploadIsRepeatedAtAGatewayThatRestartsWithinTheGracePeriod(t *testing.T
 	}
 }
 
-func TestOnlyAGatewayThatCrashesNearTheDeadlineIsAwaited(t *testing.T) {
+func TestGatewayThatCrashesDuringTheUploadsIsAwaitedForTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	for crashOffset, expected := range map[time.Duration]time.Duration{
-		-6 * time.Second: 0, 250 * time.Millisecond: 10 * time.Second,
+		-6 * time.Second: 10 * time.Second, 250 * time.Millisecond: 10 * time.Second,
 	} {
 		cluster := newOutageCluster(t)
 		deadline := cluster.crashGateway(cluster.active[outageValidatorCount], crashOffset)
@@ -67,11 +68,11 @@ func TestOnlyAGatewayThatCrashesNearTheDeadlineIsAwaited(t *testing.T) {
 	}
 }
 
-func TestUploadIsRepeatedAtAGatewayThatRestartsLateOrCrashesEarly(t *testing.T) {
+func TestUploadIsRepeatedAtAGatewayThatRestartsLate(t *testing.T) {
 	const issue = "a crash around the deadline costs the round at a gateway without a standby"
 	for name, index := range map[string]int{"validator": 2, "member": outageValidatorCount} {
 		for _, times := range []struct{ crashOffset, downtime time.Duration }{
-			{250 * time.Millisecond, 9 * time.Second}, {-6 * time.Second, 7 * time.Second},
+			{250 * time.Millisecond, 9 * time.Second},
 		} {
 			t.Run(fmt.Sprint(name, times), func(t *testing.T) {
 				t.Parallel()

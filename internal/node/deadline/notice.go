@@ -97,8 +97,8 @@ func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
 	return false
 }
 
-// awaitsRestartingGateway reports whether a gateway with a missing workstation was connected when the uploads became
-// due, or later, and has not stated that it is done. It may have crashed with punctual updates, which its workstations
+// awaitsRestartingGateway reports whether a gateway with a missing workstation was connected when the uploads began,
+// or later, and has not stated that it is done. It may have crashed with punctual updates, which its workstations
 // repeat after its restart.
 func (timer *Timer) awaitsRestartingGateway() bool {
 	state := timer.state
@@ -111,7 +111,10 @@ func (timer *Timer) awaitsRestartingGateway() bool {
 			isStarting := status.Round == 0 && state.Committee.FindIndex(key) < 0 ||
 				isInRound && status.Phase == protocol.PhaseCheckIn
 			isOpen := isInRound && status.Phase == timer.phase && (status.IsBusy || !status.IsDue)
-			if !isStarting && !isOpen || !timer.peers.IsConnectedAt(key, timer.dueAt) {
+			// dueAt precedes createdAt if this validator has restarted in the grace period.
+			wasConnected := timer.peers.IsConnectedAt(key, timer.createdAt) ||
+				timer.peers.IsConnectedAt(key, timer.dueAt)
+			if !isStarting && !isOpen || !wasConnected {
 				return false
 			}
 			gateway, _ := state.FindGateway(key)
