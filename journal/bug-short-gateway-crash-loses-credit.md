@@ -13,10 +13,9 @@ The trial's script now passes with a member down for 0.2 to 7 s, a validator dow
 **Cost.** A gateway that fails for good around the deadline delays that round by the whole grace period, not by 5 s. A faulty one could always do so, and the close bound includes it.
 
 **Still open.** The grace period does not grow. A validator that was down for 8 s of the 10 still lost the updates, since the restart, the workstations' backoff of up to 2 s and the batch must fit too.
-And a gateway is awaited only if its last heartbeat, up to 2 s before the crash, is within 5 s of the deadline. With a restart after 5 s,
-crashes 4.8 to 5.2 s before the deadline lost their updates. A wider window would delay more rounds for gateways that stay down.
-Neither loss breaks a [promise](../docs/guarantees.md#not-promised): the updates have no receipt, and a gateway that is down is not healthy. A longer wait would break one.
+An [earlier crash](bug-early-gateway-crash-loses-credit.md) has its own entry.
+The loss breaks no [promise](../docs/guarantees.md#not-promised): the updates have no receipt, and a gateway that is down is not healthy. A longer wait would break one.
 Validators cannot tell a restarting gateway from a faulty one, and f hospitals must not hold a phase past the grace period.
 
 **Tests.** `deadline/gateway_restart_test.go`. Without the fix, 8 of its 12 restarts fail.
-`TestUploadIsRepeatedAtAGatewayThatRestartsLateOrCrashesEarly` is the expected failure for both open cases.
+`TestUploadIsRepeatedAtAGatewayThatRestartsLate` is the expected failure for the open case.

@@ -7,10 +7,11 @@ A model tried to repeat each on one shared machine. The growth of a heap has [it
 | [`six-hundred` lost credits](final-runs.md) where a validator had the roster 31 s late | 7 validators, 35 members and 219 workstations at 20,000 parameters kept every promise, also with a validator paused for 31 s of a deadline of 28 s. All 600 hospitals on 10 cores took 43 GB, and did not all become ready | Not reproduced, and not excluded at full size. It fits the [open fault](bug-overload-costs-credit.md) of a hospital that alone is overloaded |
 | `TestLyingStandbyCostsNoCredit/flood` missed a receipt | 23 runs passed on one or two shared cores, in 23 to 120 s each | Not reproduced. The first run's logs are lost |
 | [A data race on damaged records](storage-damage.md#jobs-that-outlive-a-failed-opening) | 24 runs under the detector, three at a time on 3 cores, reported none. Three of them timed out at a load average above 300 | Not reproduced since the fix that `TestFailedOpenLeavesNoBackgroundJob` covers |
-| `TestValidatorThatMissedItsReplacementDeletesItsSecrets` hung once under load | 60 runs at 0a8fc96 and 45 at 5f15917 passed on one or two shared cores. Of 12 runs at once on one core, 11 passed in 216 to 231 s. One reached the script's timeout of 240 s in its last wait, right after the validator's start | No deadlock found. An overload looks like a hang in that wait, which needs 10 s of refusals. The first run's logs are lost |
+| `TestValidatorThatMissedItsReplacementDeletesItsSecrets` hung once under load | 60 runs at 0a8fc96 and 45 at 5f15917 passed on one or two shared cores. Of 12 runs at once on one core, 11 passed in 216 to 231 s. One reached the script's timeout of 240 s in its last wait, right after the validator's start. 24 more at 28c147f passed, three at a time on one loaded core | No deadlock found, also in a reading of the shutdown, the redials, and the writes of segments and keys that race with the deletion. An overload looks like a hang in that wait, which needs 10 s of refusals. The first run's logs are lost |
 | A removed validator might not return with its old directory | It was added again after it had run through its removal, restarted, missed it, missed both changes, or got a recent genesis file. Each time it became ready, and rounds were published | It returns. `hospital init` makes the new request. A share key that this creates beside the running validator stays until its next start |
 | The leader changed without a fault | Repeated with 16 validators on 10 cores. They started at once, and replaced the leader for a "slow link" | No bug: that rule replaces a leader that answers late, and the run lost no credit. The first run's reason is unknown |
 | `standby-skewed-liars` never became ready on one machine | With 16 hospitals and the full model it was ready in 6 s and kept every promise. Its 32 processes held 12.5 GB | Not reproduced. 120 processes need about 47 GB before any update, and were not run |
+| Queries of light gateways have no `workCharger`, so a member might saturate a validator | Read, without a flood on real processes. The transport charges each query 2 ms and its answer's bytes to the member's share (`ratelimit.TestMembersShareOneFixedPoolOfWork`) | No saturation. Log scans and their signature checks are not charged, but run one at a time for all light gateways. They can occupy one core, and delay another gateway's scan by one for each faulty gateway |
 | An early acknowledgement releases a queue entry twice | `transport.TestEarlyAcknowledgementsReleaseEachEntryOnce` | No bug. Entries leave from the front, so `takenCount` is 0 once the entry being written has left |
 
 ## A faulty validator that stored no model after its faults had ended
