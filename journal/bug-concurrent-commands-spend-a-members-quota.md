@@ -5,4 +5,4 @@
 - **Cause.** All commands signed the same index. The ledger executed one payload and charged each, so n commands cost up to n(n+1)/2 of 64 actions.
 - **Fix.** A command locks the member's key directory while it submits an action.
 - **Tests.** `operator/member_lock_test.go`.
-- **Cost.** Commands wait for each other, also for a suspended one. Those that use copies of the directory, or a file system without locks, still compete.
+- **Cost.** Commands wait for each other, but [not for a stopped one](bug-stopped-command-blocks-a-member.md). Those that use copies of the directory, or a file system without locks, still compete.

@@ -34,6 +34,7 @@ type memberClient struct {
 	// limitDoublingCount is how often f+1 responses, and so an honest one, have exceeded the item limit. Faulty
 	// validators therefore cannot make the client decode much more than the true response.
 	limitDoublingCount atomic.Int32
+	isAwaitingLock     atomic.Bool
 }
 
 // askValidators returns the response that f+1 validators give to request. It asks all at once if isBroadcast.
@@ -139,12 +140,14 @@ func (client *memberClient) getOverview(ctx context.Context, proposalID uint64) 
 }
 
 func (client *memberClient) submitAction(ctx context.Context, action *governance.Action) (*protocol.Response, error) {
-	unlock, err := lockActions(ctx, client.keyDirectory)
+	client.isAwaitingLock.Store(true)
+	lock, err := lockActions(ctx, client.keyDirectory)
+	client.isAwaitingLock.Store(false)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
-	pending := &pendingAction{submission: governance.Submission{Action: *action}}
+	defer lock.releaseLease()
+	pending := &pendingAction{submission: governance.Submission{Action: *action}, lock: lock}
 	_, _ = cryptorand.Read(pending.submission.Nonce[:]) // It never fails.
 	// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
 	response, err := repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
@@ -161,6 +164,7 @@ type pendingAction struct {
 	submission governance.Submission
 	// signed is the payload of the latest attempt, which has submission.Index, or nil.
 	signed *protocol.Payload
+	lock   *actionLock
 }
 
 func (client *memberClient) orderAction(ctx context.Context, pending *pendingAction) (*protocol.Response, error) {
@@ -194,8 +198,13 @@ func (client *memberClient) orderAction(ctx context.Context, pending *pendingAct
 			return response, err
 		}
 	}
+	// A second execution could undo the action of a command that has bypassed the lock, such as a revocation.
+	if previous != nil && !isSameRound && pending.lock.hasExpired() {
+		return nil, fmt.Errorf("this command was stopped for at least %v, so it does not repeat its action of round %d",
+			lockRenewalTimeout, previous.Round)
+	}
 	ledger := client.gateway.GetTrust().GetVerifier().GetCommittee().Ledger
 	payload.Signature = client.key.Sign(payload.ComputeDigest(ledger))
-	*pending = pendingAction{submission: submission, signed: payload}
+	pending.submission, pending.signed = submission, payload
 	return client.askValidators(ctx, request, true)
 }

@@ -2,12 +2,17 @@ package operator
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 func TestConcurrentCommandsDoNotUseUpAMembersQuota(t *testing.T) {
@@ -38,11 +43,75 @@ func TestConcurrentCommandsDoNotUseUpAMembersQuota(t *testing.T) {
 
 func TestMembersActionWaitsForTheLockUntilItIsCanceled(t *testing.T) {
 	client := &memberClient{keyDirectory: t.TempDir()}
-	unlock, err := lockActions(t.Context(), client.keyDirectory)
+	lock, err := lockActions(t.Context(), client.keyDirectory)
 	requireNoError(t, err)
-	defer unlock()
+	defer lock.releaseLease()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err = client.submitAction(ctx, &governance.Action{})
 	requireError(t, err, "wait for another command")
+}
+
+func TestCommandsBypassAStoppedLockHolderOneAtATime(t *testing.T) {
+	keyDirectory := t.TempDir()
+	unlock, err := durable.LockDirectory(keyDirectory, durable.ExclusiveLock)
+	requireNoError(t, err)
+	defer unlock()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		lock, err := lockActions(ctx, keyDirectory)
+		requireNoError(t, err)
+		defer lock.releaseLease()
+		_, err = lockActions(ctx, keyDirectory)
+		requireError(t, err, "wait for another command")
+		if lock.hasExpired() {
+			t.Error("the lease of a running command has expired")
+		}
+	})
+}
+
+func TestSlowRequestNamesTheWaitForTheLock(t *testing.T) {
+	client := &Client{member: &memberClient{keyDirectory: t.TempDir()}}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		lock, err := lockActions(ctx, client.member.keyDirectory)
+		requireNoError(t, err)
+		defer lock.releaseLease()
+		var message string
+		client.OnSlowRequest = func(awaited string) { message = awaited }
+		_, err = client.SubmitAction(ctx, &governance.Action{Revoke: []string{"name"}}, nil)
+		requireError(t, err, "wait for another command")
+		if !strings.Contains(message, "another command") {
+			t.Errorf("the message is %q, expected it to name another command", message)
+		}
+	})
+}
+
+func TestResumedCommandDoesNotRepeatAnActionOfAnEndedRound(t *testing.T) {
+	t.Parallel()
+	ctx, layout := startConsortium(t, localcluster.Hospital{IsMember: true, WorkstationCount: 1})
+	client := connectOperator(ctx, t, layout, membership.MinValidators)
+	overview, err := client.GetOverview(ctx)
+	requireNoError(t, err)
+	enrolled := overview.Workstations[0]
+	lock, err := lockActions(ctx, client.member.keyDirectory)
+	requireNoError(t, err)
+	defer lock.releaseLease()
+	repeatAction := func() error {
+		pending := &pendingAction{signed: &protocol.Payload{Round: overview.Round - 1}, lock: lock}
+		pending.submission.Action.Enroll = []governance.Enrollment{
+			{Name: enrolled.Name, Key: enrolled.Key, MaxSampleCount: enrolled.MaxSampleCount},
+		}
+		_, err := repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+			return client.member.orderAction(ctx, pending)
+		})
+		return err
+	}
+	requireNoError(t, repeatAction())
+	lock.mutex.Lock()
+	lock.renewedAt = lock.renewedAt.Add(-lockRenewalTimeout)
+	lock.mutex.Unlock()
+	requireError(t, repeatAction(), "does not repeat its action")
 }

@@ -16,7 +16,11 @@ func (client *Client) watchRequest(request protocol.Request) (stop func()) {
 	done := make(chan struct{})
 	timer := time.AfterFunc(slowRequestDelay, func() {
 		defer close(done)
-		client.OnSlowRequest(describeAwaited(request))
+		awaited := describeAwaited(request)
+		if client.member != nil && client.member.isAwaitingLock.Load() {
+			awaited = "another command of this member to finish its action"
+		}
+		client.OnSlowRequest(awaited)
 	})
 	return func() {
 		if !timer.Stop() {
