@@ -129,6 +129,8 @@ func PrepareValidator(directory string, genesis *membership.Genesis, firstModel 
 		}
 	} else if err := checkInstalledEpochs(directory, genesisPath, installed, genesis); err != nil {
 		return err
+	} else if err := replaceRefusedGenesis(genesisPath, installed, genesis); err != nil {
+		return err
 	}
 	if err := installEpochs(directory, genesis); err != nil {
 		return err

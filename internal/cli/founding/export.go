@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/trustfile"
 	"tavora.example/fedledger/internal/wire"
@@ -65,6 +66,24 @@ func checkInstalledEpochs(directory, path string, installed, genesis *membership
 			"abandon them, move it away and repeat this command", path), err)
 	}
 	return nil
+}
+
+// replaceRefusedGenesis overwrites installed, the file at path, with genesis if clients refuse a signature of its
+// epochs. A node serves the proofs of that file in preference to those of its trust file and its store.
+func replaceRefusedGenesis(path string, installed, genesis *membership.Genesis) error {
+	_, refusal := ComputeFingerprint(installed)
+	if refusal == nil {
+		return nil
+	}
+	if len(genesis.Epochs) < len(installed.Epochs) {
+		return fmt.Errorf("the new file has %d epoch proofs, expected at least %d to replace %s: %w",
+			len(genesis.Epochs), len(installed.Epochs), path, refusal)
+	}
+	content, err := genesis.Format()
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(path, content, 0o644)
 }
 
 // installEpochs makes the validator in directory trust the epochs of genesis from its next start.
