@@ -72,11 +72,17 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.MissingEntryCount = node.log.CountMissing()
 	status.MissingArtifactCount = node.countMissingArtifacts()
-	status.IsModelMissing = !node.artifacts.Has(state.Snapshot.Model) &&
-		!node.artifacts.IsWriting(state.Snapshot.Model) && node.roleManager.finishing == nil
+	status.IsModelMissing = node.isInputMissing(state.Snapshot.Model)
+	status.IsOptimizerStateMissing = state.Snapshot.OptimizerState != wire.Digest{} &&
+		node.isInputMissing(state.Snapshot.OptimizerState)
 	status.IsShareKeyMissing = roles != nil && roles.custodian.ShareKey == nil
 	status.Rounds = node.recorder.ListRounds()
 	return status
+}
+
+// isInputMissing reports that the validator neither has nor is computing the round's input artifact with digest.
+func (node *Node) isInputMissing(digest wire.Digest) bool {
+	return !node.artifacts.Has(digest) && !node.artifacts.IsWriting(digest) && node.roleManager.finishing == nil
 }
 
 func (node *Node) countMissingArtifacts() int {

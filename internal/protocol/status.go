@@ -74,6 +74,8 @@ type Status struct {
 	MissingArtifactCount int   `json:"missing_artifact_count,omitempty"`
 	// IsModelMissing reports that the validator neither has nor is computing the model with which Round has opened.
 	IsModelMissing bool `json:"model_missing,omitempty"`
+	// IsOptimizerStateMissing is IsModelMissing for the server optimizer's state.
+	IsOptimizerStateMissing bool `json:"optimizer_state_missing,omitempty"`
 	// IsShareKeyMissing reports that the validator cannot decrypt the shares of Round, as after a restore.
 	IsShareKeyMissing bool `json:"share_key_missing,omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.

@@ -4,25 +4,46 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
 )
 
-// checkLostModel fails if no ready validator has the current model. The reports of faulty ones alone do not suffice.
+// checkLostModel fails if the validators have lost the current model or the server optimizer's state.
 func checkLostModel(probes []probe) []Finding {
+	findings := checkLostArtifact(probes, "the current model",
+		func(status *protocol.Status) bool { return status.IsModelMissing },
+		"have a quorum approve 'fedledger governance propose model' with an export of it, or see "+
+			"'The current model is lost' in docs/troubleshooting.md.")
+	return append(findings, checkLostArtifact(probes, "the optimizer's state",
+		func(status *protocol.Status) bool { return status.IsOptimizerStateMissing },
+		"see 'The optimizer state is lost' in docs/troubleshooting.md.")...)
+}
+
+// checkLostArtifact fails if no ready validator has the artifact, or if a quorum lacks it and at most f claim it. The
+// reports of faulty validators alone do not suffice.
+func checkLostArtifact(probes []probe, name string, isMissing func(*protocol.Status) bool, remedy string) []Finding {
 	missingCount := 0
+	var claimants []string
 	for _, probe := range probes {
-		if probe.err != nil || !probe.status.IsReady {
-			continue
+		switch {
+		case probe.err != nil || !probe.status.IsReady:
+		case isMissing(probe.status):
+			missingCount++
+		default:
+			claimants = append(claimants, probe.hospital.Hospital)
 		}
-		if !probe.status.IsModelMissing {
-			return nil
-		}
-		missingCount++
 	}
-	if missingCount <= len(probes)-identity.GetQuorum(len(probes)) {
+	quorum := identity.GetQuorum(len(probes))
+	switch {
+	case len(claimants) == 0 && missingCount > len(probes)-quorum:
+		return []Finding{{"model", SeverityFailure,
+			fmt.Sprintf("none of the %d ready validators has %s, so no round is published", missingCount, name),
+			"Start a validator that has kept it. Otherwise " + remedy}}
+	case len(claimants) < identity.GetThreshold(len(probes)) && missingCount >= quorum:
+		return []Finding{{"model", SeverityFailure,
+			fmt.Sprintf("%d ready validators lack %s, and those of %q have not supplied it",
+				missingCount, name, claimants),
+			"Allow time for a download, and run this command again. If the finding stays, " + remedy}}
+	default:
 		return nil
 	}
-	return []Finding{{"model", SeverityFailure,
-		fmt.Sprintf("none of the %d ready validators has the current model, so no round is published", missingCount),
-		"Start a validator that has kept it. Otherwise have a quorum approve 'fedledger governance propose model' " +
-			"with an export of it, or see 'The current model is lost' in docs/troubleshooting.md."}}
 }

@@ -3,11 +3,12 @@ package doctor
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/artifact"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -28,13 +29,44 @@ func TestModelThatEveryValidatorLacksIsAFailure(t *testing.T) {
 		for _, probed := range cluster.Validators {
 			probes = append(probes, probe{status: probed.Node.GetStatus()})
 		}
-		isReported := slices.ContainsFunc(checkPeers(localValidator{}, probes, ""), func(finding Finding) bool {
-			return finding.Check == "model" && finding.Severity == SeverityFailure
-		})
-		if expected := index == 3; isReported != expected {
-			t.Errorf("with %d validators without the model: isReported=%t, expected %t", index+1, isReported, expected)
-		}
+		requireModelFailure(t, probes, []string{
+			"", "", "3 ready validators lack the current model", "none of the 4 ready validators has the current model",
+		}[index])
 	}
+}
+
+// requireModelFailure requires exactly one failure whose detail starts with expected, or none if that is empty.
+func requireModelFailure(t *testing.T, probes []probe, expected string) {
+	t.Helper()
+	failures := slices.DeleteFunc(checkPeers(localValidator{}, probes, ""), func(finding Finding) bool {
+		return finding.Check != "model" || finding.Severity != SeverityFailure
+	})
+	if len(failures) != min(1, len(expected)) || len(failures) > 0 && !strings.HasPrefix(failures[0].Detail, expected) {
+		t.Errorf("the failures are %+v, expected %q", failures, expected)
+	}
+}
+
+func TestOptimizerStateThatEveryValidatorLacksIsAFailure(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) { settings.ServerOptimizer = "fedavgm" })
+	listProbes := func() (probes []probe) {
+		cluster.RunFor(10 * time.Second)
+		for _, validator := range cluster.Validators {
+			probes = append(probes, probe{status: validator.Node.GetStatus()})
+		}
+		return probes
+	}
+	requireModelFailure(t, listProbes(), "")
+	cluster.RunRound(cluster.Workstations...)
+	requireModelFailure(t, listProbes(), "")
+	models := cluster.Validators[0].Node.Inspect().Models
+	for _, validator := range cluster.Validators {
+		validator.Stop()
+		artifact.NewCache(nil, validator.Disk).Retain([]wire.Digest{models[len(models)-1].Digest})
+	}
+	for _, validator := range cluster.Validators {
+		validator.Start()
+	}
+	requireModelFailure(t, listProbes(), "none of the 4 ready validators has the optimizer's state")
 }
 
 func TestFaultyValidatorCannotHideALostModel(t *testing.T) {
@@ -56,5 +88,5 @@ func TestFaultyValidatorCannotHideALostModel(t *testing.T) {
 	}
 	cluster.RequireNoError(checkFailure())
 	probes[3].status.IsModelMissing = false
-	knownissue.ExpectFailure(t, "doctor does not verify that a validator has the model", checkFailure)
+	cluster.RequireNoError(checkFailure())
 }
