@@ -24,6 +24,7 @@ type history struct {
 	rounds         []protocol.RoundStatistics
 	participations *statistics.HistoryFetcher
 	log            roundLog
+	replacements   replacementTracker
 	failureReports node.FailureReports
 	peerVersions   map[identity.PublicKey]int
 }
@@ -64,14 +65,17 @@ func (history *history) update(light *Node) {
 		ended := &history.rounds[index]
 		if ended.Outcome == "" {
 			if fetched := light.reader.readResult(ended.Round); fetched != nil {
-				ended.Outcome = fetched.value.(*auditlog.RoundResult).Outcome
+				result := fetched.value.(*auditlog.RoundResult)
+				ended.Outcome = result.Outcome
 				history.log.addEntry(ended.Round, fetched.Proof)
+				history.replacements.addResult(history.log[ended.Round], result)
 			}
 		}
 		if ended.Outcome != "" && light.models.Has(view.Opening.Model) {
 			ended.ServedAt = cmp.Or(ended.ServedAt, now)
 		}
 	}
+	history.replacements.checkRounds(light)
 }
 
 // handleReport also corrects the counts of each confirmed round, whose last events the gateway may have missed.
@@ -169,7 +173,9 @@ func (light *Node) Inspect() *node.Inspection {
 		inspection.Status.Rounds = []protocol.RoundStatistics{{OpenedAt: inspection.Status.Time}}
 	} else {
 		inspection.CurrentRound = newParticipation(roles.view)
-		inspection.Models = []protocol.RetainedModel{{Digest: roles.view.Opening.Model}}
+		light.history.replacements.requestCheck(light.Host.Now())
+		inspection.Models = append(slices.Clone(light.history.replacements.replaced),
+			protocol.RetainedModel{Digest: roles.view.Opening.Model})
 		inspection.Evaluation = roles.view.Opening.Evaluation
 		if roles.timer != nil {
 			inspection.Deadline = roles.timer.deadline

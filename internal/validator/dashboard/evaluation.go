@@ -41,6 +41,13 @@ func newModelReplacement(closed []governance.Proposal, round uint64, hasModelCha
 	return nil
 }
 
+// wasModelReplaced reports whether a proposal has replaced one of models at the end of round, even by the same digest.
+func wasModelReplaced(models []protocol.RetainedModel, round uint64) bool {
+	return slices.ContainsFunc(models, func(retained protocol.RetainedModel) bool {
+		return retained.IsReplaced && retained.EndRound == round
+	})
+}
+
 func newEvaluationState(inspection *node.Inspection) evaluationState {
 	summary := inspection.Evaluation
 	state := evaluationState{MetricNames: []string{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"errors"
 	"reflect"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -94,14 +92,13 @@ func TestReplacementsFollowTheAppliedProposals(t *testing.T) {
 func TestRollbackToTheCurrentModelIsShownWithoutItsProposal(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	// The round's result has the zero digest too.
-	ledger.models = append(ledger.models, protocol.RetainedModel{Round: 1, IsRestored: true})
+	ledger.models = []protocol.RetainedModel{{EndRound: 1, IsReplaced: true, IsRestored: true}, {Round: 1}}
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
-	knownissue.ExpectFailure(t, "only its proposal shows a rollback that keeps the model's digest", func() (err error) {
-		ledger.inspect(func(inspection *node.Inspection) {
-			if new(history).summarizeRounds(inspection).Results[0].Replacement == nil {
-				err = errors.New("round 1 has no replacement, expected a rollback")
-			}
-		})
-		return err
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	ledger.inspect(func(inspection *node.Inspection) {
+		results := new(history).summarizeRounds(inspection).Results
+		if results[0].Replacement == nil || results[1].Replacement != nil {
+			t.Errorf("the results are %+v, expected a replacement in round 1 only", results)
+		}
 	})
 }

@@ -125,7 +125,7 @@ func (history *history) summarizeRounds(inspection *node.Inspection) recentRound
 		} else if len(inspection.Models) > 0 {
 			nextModel = inspection.Models[len(inspection.Models)-1].Digest
 		}
-		hasModelChanged := nextModel != result.ModelDigest
+		hasModelChanged := nextModel != result.ModelDigest || wasModelReplaced(inspection.Models, result.Round)
 		result.Replacement = newModelReplacement(inspection.ClosedProposals, result.Round, hasModelChanged)
 		participation := findParticipation(inspection, result.Round)
 		result.IsIdle = participation != nil && participation.IsIdle ||
