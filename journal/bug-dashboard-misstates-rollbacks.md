@@ -6,5 +6,4 @@
 - **Cause.** The page inferred the change from the digests of the models that were retained at the time of the request.
 - **Fix.** It reads the round's applied proposal. Without one, a changed model has `kind_unknown` and shows as "a rollback or a replacement".
 - **Test.** `dashboard.TestReplacementsFollowTheAppliedProposals`.
-- **Open.** A validator keeps 32 closed proposals, and a light gateway none. Without the proposal, a rollback to the current model still shows nothing.
-  `TestRollbackToTheCurrentModelIsShownWithoutItsProposal` is the expected failure. No fix was tried.
+- **Later.** [A rollback to the current model without its proposal](bug-dashboard-omits-rollback-to-current-model.md).

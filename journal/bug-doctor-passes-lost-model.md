@@ -6,5 +6,4 @@
 - **Fix.** The status has `model_missing`. `doctor` fails if all ready validators, and more than n−q, report it, and names the remedies.
 - **Test.** `doctor.TestModelThatEveryValidatorLacksIsAFailure`. On real processes, a proposal of the exported model resumed the training, also from a recovery. A rollback did so only after an abort.
 - **Cost.** One more field in the status of protocol 4.
-- **Open.** A lost optimizer state, or a faulty validator that claims to have the model, leaves only the warning.
-  `TestFaultyValidatorCannotHideALostModel` is the expected failure for the latter. No fix was tried.
+- **Later.** [The optimizer's state and false claims](bug-doctor-passes-lost-optimizer-state.md).
