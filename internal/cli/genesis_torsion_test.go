@@ -54,7 +54,8 @@ func requireEpochs(t *testing.T, path string, expected *membership.Genesis) {
 func TestExportWritesNoGenesisFileWithTorsion(t *testing.T) {
 	genesis := createDirectoryWithTorsion(t)
 	for _, path := range []string{"new.json", "clean.json"} {
-		if _, err := runCommandLine("genesis export %s", path); err == nil || !strings.Contains(err.Error(), "ZIP-215") {
+		_, err := runCommandLine("genesis export %s", path)
+		if err == nil || !strings.Contains(err.Error(), "ZIP-215") {
 			t.Errorf("%s: the error is %v, expected a refusal of the signature", path, err)
 		}
 	}

@@ -47,7 +47,9 @@ func requireModelFailure(t *testing.T, probes []probe, expected string) {
 }
 
 func TestOptimizerStateThatEveryValidatorLacksIsAFailure(t *testing.T) {
-	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) { settings.ServerOptimizer = "fedavgm" })
+	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) {
+		settings.ServerOptimizer = "fedavgm"
+	})
 	listProbes := func() (probes []probe) {
 		cluster.RunFor(10 * time.Second)
 		for _, validator := range cluster.Validators {
