@@ -187,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A flipped bit in `trust.json` made the agent report a rewritten ledger](bug-damaged-trust-reports-a-fork.md) | |
 | [The dashboard and the metrics hid lost credit](bug-dashboard-hid-lost-credit.md) | |
 | [The dashboard misstated rollbacks and proposed models](bug-dashboard-misstates-rollbacks.md) | |
+| [The dashboard omitted a rollback to the current model](bug-dashboard-omits-rollback-to-current-model.md) | |
 | [A dead reverse connection blocked a validator's answers](bug-dead-reverse-connection.md) | |
 | [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
@@ -208,9 +209,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`doctor` did not explain a round that waits for lost shares](bug-doctor-ignores-lost-shares.md) | |
 | [`doctor` named fixes that failed for a damaged key or genesis file](bug-doctor-names-failing-fixes.md) | |
 | [`doctor` succeeded although no validator had the current model](bug-doctor-passes-lost-model.md) | |
+| [`doctor` succeeded after the loss of the optimizer's state, or beside a false claim to the model](bug-doctor-passes-lost-optimizer-state.md) | |
 | [Without a quorum, `doctor` probed the founders](bug-doctor-probes-the-founders.md) | |
 | [`doctor` read the frozen ledger of an upgraded standby](bug-doctor-read-a-frozen-ledger.md) | |
 | [`GetModel` of an earlier round made `Mask` fail](bug-earlier-model-evicts-current.md) | |
+| [A gateway that crashed over 3 s before the upload deadline was not awaited](bug-early-gateway-crash-loses-credit.md) | |
 | [The runner charged two rounds' egress to one](bug-egress-charged-to-an-earlier-round.md) | |
 | [An emptied or copied quorum released both secrets of a workstation](bug-emptied-quorum-keeps-share-keys.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
@@ -221,6 +224,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An expired share key ended the first round after a restart](bug-expired-key-ends-the-first-round.md) | |
 | [After a power loss, an export omitted entries without notice](bug-export-after-power-loss.md) | |
 | [`model export /dev/stdout` gave a corrupt file](bug-export-to-standard-output.md) | |
+| [`genesis export` wrote a file that it then refused](bug-export-writes-a-refused-file.md) | |
 | [A failed start forgot that the disk was rolled back](bug-failed-start-forgets-rollback.md) | |
 | [Faulty members stalled the ledger with false inventories](bug-false-inventories.md) | |
 | [A light gateway showed "No check-ins" although workstations had checked in](bug-false-no-check-ins-notice.md) | |
@@ -237,6 +241,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The Flower adapter refused `num-examples` of 10.0](bug-flower-float-sample-count.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
+| [A failed write of the release record cost the shares and shards](bug-full-disk-deletes-shares.md) | |
 | [An agent logged its own full disk as a refusal](bug-full-disk-logged-as-refusal.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
@@ -248,6 +253,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway counted idle rounds as lost credit](bug-idle-rounds-lost-at-a-light-gateway.md) | |
 | [An idle standby downloaded each model beside its validator on a slow link](bug-idle-standby-duplicates-the-model-download.md) | |
 | [A validator fetched the initial model while it wrote its own copy](bug-initial-model-fetched-during-its-write.md) | |
+| [`genesis install` kept a file that clients refuse](bug-install-keeps-a-file-with-torsion.md) | |
 | [`genesis install` kept a file with abandoned epochs](bug-install-keeps-abandoned-epochs.md) | |
 | [A batch that a restart interrupted kept its slot](bug-interrupted-batch-keeps-its-slot.md) | |
 | [An interrupted sync and a conflict left the copy unusable](bug-interrupted-sync-before-a-conflict.md) | |
@@ -272,6 +278,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Liars cost a returning or slow hospital its credit](bug-liars-cost-a-healthy-hospital-credit.md) | |
 | [A light gateway without data needed f+1 current addresses](bug-light-gateway-bootstrap.md) | |
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
+| [A faulty source kept a light gateway's workstations from checking their receipts](bug-light-gateway-relays-no-prefix.md) | |
+| [A light gateway verified a receipt against a key's former name](bug-light-gateway-verifies-a-former-name.md) | |
 | [Reordered heartbeats made a light gateway discard check-ins](bug-reordered-heartbeats-discard-check-ins.md) | |
 | [The simulator's credit check counted a forger as healthy](bug-credit-check-counted-a-forger-as-healthy.md) | |
 | [The simulator's progress check omitted the overload pause](bug-progress-check-omitted-the-overload-pause.md) | |
@@ -324,6 +332,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | |
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
+| [A stopped command blocked a member's other commands](bug-stopped-command-blocks-a-member.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
 | [A faulty validator could deny the credit of a replaced key (partly fixed)](bug-validator-denies-a-replaced-keys-credit.md) | |
 | [Concurrent commands used up a member's actions](bug-concurrent-commands-spend-a-members-quota.md) | |
