@@ -65,7 +65,7 @@ func completeKeys(directory string, isMember bool) error {
 	case isMember && hasShareKey:
 		return fmt.Errorf("%s holds a validator's keys, expected a new directory for a member", keyDirectory)
 	case isMember:
-		return nil
+		return checkDeclaredRole(directory, RoleMember)
 	case role != RoleValidator:
 		return fmt.Errorf("%s holds a gateway's key, expected --member or a new directory", keyDirectory)
 	case !hasShareKey:

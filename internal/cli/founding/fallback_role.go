@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/durable/textfile"
+	"tavora.example/fedledger/internal/identity"
 )
 
 // FallbackRoleFileName is the file that names the role in the backup of a light gateway that has lost its
@@ -15,10 +16,11 @@ const FallbackRoleFileName = "gateway-role"
 
 var fallbackRoleNames = map[Role]string{RoleMember: "member", RoleStandby: "standby"}
 
-// AddFallbackRole adds FallbackRoleFileName to files, the contents of a backup by name, if they do not show role.
-func AddFallbackRole(files map[string][]byte, role Role) {
+// AddFallbackRole adds FallbackRoleFileName to files, the contents of a backup by name, unless they show the role
+// of key.
+func AddFallbackRole(files map[string][]byte, key identity.PublicKey, role Role) {
 	name, isLightGateway := fallbackRoleNames[role]
-	if isLightGateway && files[RequestFileName] == nil && files[StandbyFileName] == nil {
+	if _, isDeclared := findDeclaredRole(files, key); isLightGateway && !isDeclared {
 		files[FallbackRoleFileName] = []byte(name + "\n")
 	}
 }

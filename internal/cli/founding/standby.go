@@ -37,6 +37,9 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if err := checkDeclaredRole(directory, RoleStandby); err != nil {
+		return nil, err
+	}
 	_, err = createConfiguration(directory, application.Address, application.ListenAddress)
 	if err != nil {
 		return nil, err
@@ -79,9 +82,11 @@ func checkListenAddress(directory string, application StandbyApplication) error 
 
 // LoadStandby reads the file that InitializeStandby wrote at path.
 func LoadStandby(path string) (*governance.StandbyEnrollment, error) {
-	return textfile.ParseFile(path, func(content []byte) (*governance.StandbyEnrollment, error) {
-		return parseJSON[governance.StandbyEnrollment](content, "the "+StandbyFileName+" of 'fedledger gateway init'")
-	})
+	return textfile.ParseFile(path, parseStandby)
+}
+
+func parseStandby(content []byte) (*governance.StandbyEnrollment, error) {
+	return parseJSON[governance.StandbyEnrollment](content, "the "+StandbyFileName+" of 'fedledger gateway init'")
 }
 
 // IsStandbyDirectory reports whether InitializeStandby has set up directory.

@@ -67,7 +67,7 @@ func loadBackupSource(directory string, options BackupOptions) (*backupSource, e
 	if err != nil {
 		return nil, err
 	}
-	founding.AddFallbackRole(files.plaintexts, role)
+	founding.AddFallbackRole(files.plaintexts, files.key, role)
 	return &backupSource{
 		serviceFiles: files, options: options, directory: directory, role: role,
 		dataDirectory:  config.ResolvePath(directory, configuration.DataDirectory),

@@ -185,9 +185,12 @@ func TestLatestArchivesSurviveBesideLongerOnes(t *testing.T) {
 
 func TestStandbyOfFormat2NeedsNoRetainedModels(t *testing.T) {
 	directory := restoreValidator(t)
+	key, err := keyfile.LoadIdentity(filepath.Join(directory, "keys"))
+	requireNoError(t, err)
+	standbyFile := fmt.Appendf(nil, `{"standby": {"key": "%v"}}`, key.GetPublicKey())
 	requireNoError(t, errors.Join(os.Remove(filepath.Join(directory, retainedModelName)),
-		os.WriteFile(filepath.Join(directory, founding.StandbyFileName), nil, 0o600)))
-	_, err := VerifyData(t.Context(), directory)
+		os.WriteFile(filepath.Join(directory, founding.StandbyFileName), standbyFile, 0o600)))
+	_, err = VerifyData(t.Context(), directory)
 	requireNoError(t, err)
 }
 
