@@ -239,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The floor of the noise used the unit of other elements](bug-floor-used-another-unit.md) | |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [The Flower adapter refused `num-examples` of 10.0](bug-flower-float-sample-count.md) | |
+| [A received `standby.json` or `request.json` turned a validator into a light gateway](bug-foreign-role-file.md) | |
 | [After a restart, one remote validator could restore a workstation's founding enrollment](bug-founding-enrollment-restored.md) | |
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
 | [A failed write of the release record cost the shares and shards](bug-full-disk-deletes-shares.md) | |
