@@ -6,6 +6,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -154,10 +155,24 @@ func Load(directory string) (Config, error) {
 	if err := DecodeFile(path, content, &config); err != nil {
 		return Config{}, fmt.Errorf("load validator configuration: %w", err)
 	}
-	if err := config.Validate(); err != nil {
+	if err := cmp.Or(config.Validate(), checkDurationUnits(content)); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil
+}
+
+// checkDurationUnits refuses a TOML integer as a duration, which the decoder reads as nanoseconds.
+func checkDurationUnits(content []byte) error {
+	var values map[string]any
+	if err := DecodeFile(FileName, content, &values); err != nil {
+		return err
+	}
+	for _, key := range []string{"share_key_lifetime", "scrub_interval"} {
+		if number, isInteger := values[key].(int64); isInteger {
+			return fmt.Errorf("%s is %d, expected a duration with a unit, such as '6h'", key, number)
+		}
+	}
+	return nil
 }
 
 // LoadDataDirectory returns the data directory of the validator in directory.
