@@ -11,7 +11,8 @@ import (
 func checkLostModel(probes []probe) []Finding {
 	findings := checkLostArtifact(probes, "the current model",
 		func(status *protocol.Status) bool { return status.IsModelMissing },
-		"have a quorum approve 'fedledger governance propose model' with an export of it, or see "+
+		"run 'fedledger governance propose model' with an export of it, and 'fedledger governance withdraw' once "+
+			"rounds are published again, because an approval would discard them. For other cases, see "+
 			"'The current model is lost' in docs/troubleshooting.md.")
 	return append(findings, checkLostArtifact(probes, "the optimizer's state",
 		func(status *protocol.Status) bool { return status.IsOptimizerStateMissing },

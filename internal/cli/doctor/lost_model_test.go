@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -91,4 +92,14 @@ func TestFaultyValidatorCannotHideALostModel(t *testing.T) {
 	cluster.RequireNoError(checkFailure())
 	probes[3].status.IsModelMissing = false
 	cluster.RequireNoError(checkFailure())
+}
+
+// The proposal alone supplies the model, and its approval would discard the rounds published since.
+func TestFixOfALostModelWithdrawsTheProposal(t *testing.T) {
+	probes := slices.Repeat([]probe{{status: &protocol.Status{IsReady: true, IsModelMissing: true}}}, 4)
+	findings := checkLostModel(probes)
+	if len(findings) != 1 || !strings.Contains(findings[0].Fix, "governance withdraw") ||
+		strings.Contains(findings[0].Fix, "quorum approve") {
+		t.Errorf("the findings are %+v, expected one that asks for a withdrawal and no approval", findings)
+	}
 }
