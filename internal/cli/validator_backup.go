@@ -92,6 +92,8 @@ func newValidatorVerifyCommand() *cobra.Command {
 	directory := addValidatorDirectoryFlag(command)
 	backupPaths := command.Flags().StringArray("backup", nil,
 		"read this backup `FILE`, and each further argument, instead of the validator directory")
+	allowsMissingModels := command.Flags().Bool("allow-missing-models", false,
+		"succeed although retained models are missing, if no peer has them")
 	command.MarkFlagsMutuallyExclusive("directory", "backup")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if len(*backupPaths) > 0 {
@@ -103,15 +105,15 @@ func newValidatorVerifyCommand() *cobra.Command {
 	verifyOne := configureReportCommand(command, func(paths []string) (_ *report, err error) {
 		var contents operator.BackupContents
 		if len(paths) > 0 {
-			contents, err = operator.VerifyBackup(command.Context(), paths[0])
+			contents, err = operator.VerifyBackup(command.Context(), paths[0], *allowsMissingModels)
 			contents.Path = paths[0]
 		} else {
-			contents, err = operator.VerifyData(command.Context(), *directory)
+			contents, err = operator.VerifyData(command.Context(), *directory, *allowsMissingModels)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if contents.Round == 0 {
+		if contents.Round == 0 || contents.MissingArtifactCount > 0 {
 			return newReport(contents, "%sverified %v", linePrefix, contents), nil
 		}
 		return newReport(contents,
@@ -143,8 +145,10 @@ func newValidatorRestoreCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	directory := addValidatorDirectoryFlag(command)
+	includesData := command.Flags().Bool("include-data", true,
+		"with =false, omit the ledger, the log and the models, and leave the data directory unchanged")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		contents, err := operator.RestoreBackup(arguments[0], *directory)
+		contents, err := operator.RestoreBackup(arguments[0], *directory, !*includesData)
 		if err != nil {
 			return nil, err
 		}

@@ -52,7 +52,8 @@ func selectLoadFix(err error) string {
 	}
 	return "Run this command as the validator's user. Move a damaged file away. The validator replaces a share " +
 		"key itself. 'fedledger genesis install' supplies the genesis file and the first model. For the " +
-		"identity key, run 'fedledger validator restore' into a new directory, and copy keys/identity.key."
+		"identity key, run 'fedledger validator restore --include-data=false' into a new directory, and copy " +
+		"keys/identity.key."
 }
 
 // RunChecks examines the validator in directory. It omits the checks that a failure makes impossible.

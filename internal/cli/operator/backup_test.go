@@ -113,14 +113,14 @@ func writeBackup(t *testing.T, directory, backupPath string, includesData bool) 
 }
 
 func restoreBackup(backupPath, directory string) error {
-	_, err := RestoreBackup(backupPath, directory)
+	_, err := RestoreBackup(backupPath, directory, false)
 	return err
 }
 
 func TestVersion1BackupsRestoreWithoutAllowingAFirstStart(t *testing.T) {
 	for backupPath, hasLedger := range map[string]bool{version1DefaultBackup: false, version1DataBackup: true} {
 		directory := t.TempDir()
-		contents, err := RestoreBackup(backupPath, directory)
+		contents, err := RestoreBackup(backupPath, directory, false)
 		requireNoError(t, err)
 		if (contents.Round > 0) != hasLedger || config.IsFirstStartAllowed(directory) {
 			t.Errorf("%s restores %v, expected hasLedger=%t and no first start", backupPath, contents, hasLedger)

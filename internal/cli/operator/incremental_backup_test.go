@@ -55,9 +55,9 @@ func flipLastBit(t *testing.T, path string) {
 func requireRestorable(t *testing.T, saved BackupContents) {
 	t.Helper()
 	restored := t.TempDir()
-	_, backupError := VerifyBackup(t.Context(), saved.Path)
+	_, backupError := VerifyBackup(t.Context(), saved.Path, false)
 	requireNoError(t, errors.Join(backupError, restoreBackup(saved.Path, restored)))
-	contents, err := VerifyData(t.Context(), restored)
+	contents, err := VerifyData(t.Context(), restored, false)
 	if err != nil || contents.EntryCount != saved.EntryCount || contents.EntryCount < segment.EntryCount {
 		t.Errorf("the restored data has %v with error %v, expected %v", contents, err, saved)
 	}
@@ -98,9 +98,9 @@ func TestIncrementalBackup(t *testing.T) {
 	}
 
 	flipLastBit(t, firstCopy)
-	_, err = VerifyBackup(t.Context(), second.Path)
+	_, err = VerifyBackup(t.Context(), second.Path, false)
 	requireError(t, err, segment.FormatName(0))
-	if contents, err := RestoreBackup(second.Path, t.TempDir()); err != nil || contents.LostSegmentCount != 1 {
+	if contents, err := RestoreBackup(second.Path, t.TempDir(), false); err != nil || contents.LostSegmentCount != 1 {
 		t.Errorf("a restore loses %d segments with error %v, expected 1", contents.LostSegmentCount, err)
 	}
 

@@ -101,15 +101,26 @@ func (archive *backupArchive) readFile(name string) ([]byte, error) {
 	return content.Bytes(), err
 }
 
+// omitData removes the files of the data directory from the lists of archive.
+func (archive *backupArchive) omitData() {
+	archive.segments = nil
+	archive.File = slices.DeleteFunc(archive.File, func(file *zip.File) bool {
+		return strings.HasPrefix(file.Name, dataPrefix)
+	})
+}
+
 // RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
 // It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data
-// directory. After a loss of data, it deletes the share keys.
-func RestoreBackup(backupPath, directory string) (BackupContents, error) {
+// directory. After a loss of data, it deletes the share keys. With omitsData, it ignores the backup's data.
+func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents, error) {
 	archive, err := openBackup(backupPath)
 	if err != nil {
 		return BackupContents{}, err
 	}
 	defer archive.close()
+	if omitsData {
+		archive.omitData()
+	}
 	paths, dataDirectory, err := planRestore(archive, directory)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
@@ -243,7 +254,8 @@ func planRestore(archive *backupArchive, directory string) (map[string]string, s
 			continue
 		}
 		if hasExistingData {
-			return nil, "", fmt.Errorf("the data directory %s is not empty; move it aside first", dataDirectory)
+			return nil, "", fmt.Errorf("the data directory %s is not empty; keep it with --include-data=false, or "+
+				"stop its validator and move it aside to return to the backup's data", dataDirectory)
 		}
 		// Reader.Open refuses a name that leaves the archive's root.
 		if err := copyFromArchive(io.Discard, archive.Reader, file.Name); err != nil {

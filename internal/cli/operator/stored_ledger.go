@@ -59,6 +59,11 @@ func (files *serviceFiles) readLedger(records store.Store) (stored storedLedger,
 }
 
 func (files *serviceFiles) listRequiredBlobs(state *round.State) (names []string) {
+	for _, hospital := range state.Membership.Hospitals {
+		if hospital.Standby.Key == files.key {
+			return nil // A standby of format 2 stored a ledger without its models.
+		}
+	}
 	// expiryRanks is 0 for an artifact that the next round may delete, and grows with the rounds that remain.
 	expiryRanks := map[wire.Digest]int{}
 	for _, digest := range state.ListArtifacts() {

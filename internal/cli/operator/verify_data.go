@@ -18,9 +18,10 @@ import (
 )
 
 // VerifyData reads all files of the validator in directory, which may be running, and hashes its whole log. It
-// succeeds only if the validator would start with its whole log and all retained models.
-func VerifyData(ctx context.Context, directory string) (BackupContents, error) {
-	source, err := loadBackupSource(directory, BackupOptions{})
+// succeeds only if the validator would start with its whole log and, unless allowsMissingArtifacts, all retained
+// models.
+func VerifyData(ctx context.Context, directory string, allowsMissingArtifacts bool) (BackupContents, error) {
+	source, err := loadBackupSource(directory, BackupOptions{AllowsMissingArtifacts: allowsMissingArtifacts})
 	if err != nil {
 		return BackupContents{}, err
 	}
@@ -37,7 +38,7 @@ func VerifyData(ctx context.Context, directory string) (BackupContents, error) {
 }
 
 // VerifyBackup is VerifyData for a backup. It extracts the records to a temporary directory.
-func VerifyBackup(ctx context.Context, backupPath string) (BackupContents, error) {
+func VerifyBackup(ctx context.Context, backupPath string, allowsMissingArtifacts bool) (BackupContents, error) {
 	archive, err := openBackup(backupPath)
 	if err != nil {
 		return BackupContents{}, err
@@ -61,8 +62,11 @@ func VerifyBackup(ctx context.Context, backupPath string) (BackupContents, error
 		return BackupContents{}, err
 	}
 	stored, err := files.readLedger(view)
-	return stored.contents, errors.Join(err, describeDamage(report), stored.checkpointError,
-		stored.requireBlobs(blobNames), verifySegments(ctx, view))
+	stored.contents.MissingArtifactCount = len(stored.listMissingBlobs(blobNames))
+	if !allowsMissingArtifacts {
+		err = errors.Join(err, stored.requireBlobs(blobNames))
+	}
+	return stored.contents, errors.Join(err, describeDamage(report), stored.checkpointError, verifySegments(ctx, view))
 }
 
 // verifyChecksums reads each file but the segments, and returns the names of the blobs.

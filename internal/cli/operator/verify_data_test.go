@@ -43,7 +43,7 @@ func TestUnusableDirectoryIsNeitherBackedUpNorIntact(t *testing.T) {
 		t.Run(path.Base(test.name)[:4], func(t *testing.T) {
 			t.Parallel()
 			directory := restoreValidator(t)
-			_, err := VerifyData(t.Context(), directory)
+			_, err := VerifyData(t.Context(), directory, false)
 			requireNoError(t, errors.Join(err, os.RemoveAll(filepath.Join(directory, test.name))))
 			if test.content != "" {
 				requireNoError(t, os.WriteFile(filepath.Join(directory, test.name), []byte(test.content), 0o600))
@@ -51,7 +51,7 @@ func TestUnusableDirectoryIsNeitherBackedUpNorIntact(t *testing.T) {
 			backupPath := filepath.Join(t.TempDir(), "backup.zip")
 			var commands sync.WaitGroup
 			commands.Go(func() { requireError(t, writeBackup(t, directory, backupPath, true), test.expected) })
-			_, err = VerifyData(t.Context(), directory)
+			_, err = VerifyData(t.Context(), directory, false)
 			requireError(t, err, test.expected)
 			commands.Wait()
 		})
@@ -82,24 +82,24 @@ func editBackup(t *testing.T, name, content string) (backupPath string) {
 func TestUnusableBackupIsReportedByVerifyAndRestore(t *testing.T) {
 	for _, name := range []string{"identity.key", "genesis.json", "trust.json", "model.safetensors"} {
 		backupPath := editBackup(t, name, "age-encryption.org/v1")
-		_, err := VerifyBackup(t.Context(), backupPath)
+		_, err := VerifyBackup(t.Context(), backupPath, false)
 		requireError(t, err, name)
 		requireError(t, restoreBackup(backupPath, t.TempDir()), name)
 	}
-	_, err := VerifyBackup(t.Context(), editBackup(t, retainedModelName, "the content of another blob"))
+	_, err := VerifyBackup(t.Context(), editBackup(t, retainedModelName, "the content of another blob"), false)
 	requireError(t, err, "fails its checksum")
 }
 
 func TestMissingModelIsSavedOnlyOnRequestAndIsNeverIntact(t *testing.T) {
 	directory := t.TempDir()
-	restored, err := RestoreBackup(editBackup(t, retainedModelName, ""), directory)
+	restored, err := RestoreBackup(editBackup(t, retainedModelName, ""), directory, false)
 	requireNoError(t, err)
 	options := BackupOptions{Keyring: new(encryption.Keyring), AllowsMissingArtifacts: true}
 	saved, err := WriteBackup(t.Context(), directory, filepath.Join(t.TempDir(), "backup.zip"), options)
 	if err != nil || restored.MissingArtifactCount != 1 || saved.MissingArtifactCount != 1 {
 		t.Fatalf("restored %v, and saved %v with error %v, expected 1 missing model in each", restored, saved, err)
 	}
-	_, err = VerifyBackup(t.Context(), saved.Path)
+	_, err = VerifyBackup(t.Context(), saved.Path, false)
 	requireError(t, err, "models or aggregates are missing")
 }
 
@@ -109,7 +109,7 @@ func TestDamagedFileNameInABackupIsRefused(t *testing.T) {
 		content[bytes.LastIndex(content, []byte(name))+len(name)-1] ^= 1
 		backupPath := filepath.Join(t.TempDir(), "backup.zip")
 		requireNoError(t, os.WriteFile(backupPath, content, 0o600))
-		_, err := VerifyBackup(t.Context(), backupPath)
+		_, err := VerifyBackup(t.Context(), backupPath, false)
 		requireError(t, err, "is damaged")
 		requireError(t, restoreBackup(backupPath, t.TempDir()), "is damaged")
 	}
@@ -190,7 +190,7 @@ func TestStandbyOfFormat2NeedsNoRetainedModels(t *testing.T) {
 	standbyFile := fmt.Appendf(nil, `{"standby": {"key": "%v"}}`, key.GetPublicKey())
 	requireNoError(t, errors.Join(os.Remove(filepath.Join(directory, retainedModelName)),
 		os.WriteFile(filepath.Join(directory, founding.StandbyFileName), standbyFile, 0o600)))
-	_, err = VerifyData(t.Context(), directory)
+	_, err = VerifyData(t.Context(), directory, false)
 	requireNoError(t, err)
 }
 
