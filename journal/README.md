@@ -462,10 +462,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A strongly correlated prior leaves a lone patient visible in round 1](bug-lone-patient-under-a-correlated-prior.md) | |
 | [The noise floor vanished in topic models](bug-floor-vanished-in-topic-models.md) | |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
+| [The procedure for a lost model discarded training](bug-lost-model-approval-discards-training.md) | |
 | [`promisecheck` did not check the resumption after an outside split](bug-promisecheck-skipped-outside-splits.md) | |
+| [With an absolute `data_directory`, a damaged identity key could not be restored alone](bug-restore-with-absolute-data-directory.md) | |
 | [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |
+| [A duration without a unit was read as nanoseconds](bug-unitless-duration.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |
+| [After the loss of a model, no backup passed `validator verify`](bug-verify-fails-after-lost-model.md) | |
 | [`validator verify` read only the last `--backup`](bug-verify-ignores-repeated-flag.md) | |
 | [`validator verify` refused several backups](bug-verify-refuses-several-backups.md) | |
 | [`audit verify` called a copy with forged files valid](bug-verify-skips-files.md) | |
