@@ -11,11 +11,13 @@ The machine had 32 cores, and small tests ran beside each run. Each result is th
 - **The first commit came 40 s after the split,** where `promisecheck` allows 5 s. It [did not apply that limit](bug-promisecheck-skipped-outside-splits.md), and now fails this record.
   In 20 of those seconds, 95,330 incoming connections ended with EOF, the load average was about 440, and validators kept losing each other.
   With 10 validators the delay was 0.5 s. That suggests that the reconnections of all clients saturate one machine, but it is not shown.
+  A second run resumed after 2.2 s, and then had a gap of 16.6 s at a load average of 800. Its connections peaked during the split, at 4,300 a second, and fell to 700 within 10 s after it.
+  Nearly all came from the workstations' machines, and EOF is also the normal end of a probe. With 20 validators on 8 cores, the delay was 1.1 s. The cause of the 40 s remains unknown.
 - 183 workstations of four hospitals got no receipt; the outside checker counts 299. Both checkers excuse them, because the runners had recorded outages of their validators.
 
 **10 validators (40afe5a).** All 6 rounds published, and `promisecheck` reported a block that one half executed 4.9 s into the split.
 The split began 150 ms after a commit, and that half executed the block within 0.3 s of a change of leader. The other half accepted it after the split, and the logs agree.
-The logs suggest that a late vote completed those that had crossed before the split. The checker assumes that this takes at most 2 s, and is unchanged.
+The logs suggest that a late vote completed those that had crossed before the split. The checker [wrongly assumed](bug-promisecheck-rejected-late-votes.md) that this takes at most 2 s.
 
 ## Scenarios at ade128f
 

@@ -131,7 +131,7 @@ step_record_split() { echo "$(date +%s.%N),$(sleep "$1" && date +%s.%N)" >split;
 step_collect() {
 	while (: <>"/dev/tcp/${endpoints[0]/://}") 2>/dev/null; do sleep 1; done
 	kill $(<"$output/pids") || echo "a process had exited" >&2
-	grep -a 'block executed' "own/hospitals/$index/validator.log" | gzip >"$output/validator-$index.log.gz"
+	grep -aE 'block executed|vote cast' "own/hospitals/$index/validator.log" | gzip >"$output/validator-$index.log.gz"
 	{ grep -asv level=DEBUG ./*/*/*/validator.log ./*/workstations.log || true; } | cut -c -400 | tail -n 15000 |
 		gzip >"$output/processes.log.gz"
 	((index == 0)) || return 0

@@ -31,6 +31,13 @@ func (instance *instance) voteOnProposal() {
 		return
 	}
 	instance.storeVotedChain()
+	instance.logVote()
+}
+
+// logVote lets tools/promisecheck determine whether the votes for a block preceded the loss of the quorum.
+func (instance *instance) logVote() {
+	header := instance.chain.proposed.Header
+	instance.logger.Debug("vote cast", "view", header.View, "height", header.Height)
 }
 
 // takeVotingTurn allows one vote or refusal in each tick once several views in a row have ended without a quorum
@@ -115,4 +122,5 @@ func (instance *instance) proposeBlock() {
 	instance.updateRequiredPayloads()
 	instance.collectPayloads(chain.proposed)
 	instance.storeVotedChain()
+	instance.logVote()
 }

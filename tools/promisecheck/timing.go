@@ -41,6 +41,7 @@ var commitPattern = regexp.MustCompile(
 type commit struct {
 	executedAt time.Time
 	round      int
+	height     int
 	// isRecovering reports that shares or votes are due, so the ledger is not idle.
 	isRecovering, hasResult bool
 }
@@ -59,7 +60,7 @@ func (check *checker) readCommits() []commit {
 				key := [2]int{round, height}
 				if first, isKnown := byHeight[key]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
 					byHeight[key] = commit{
-						executedAt, round, match[4] == "recovery" && match[5] == "false", match[5] == "true",
+						executedAt, round, height, match[4] == "recovery" && match[5] == "false", match[5] == "true",
 					}
 				}
 			}
@@ -110,10 +111,14 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 				"workstation %d got a receipt in round %d while no quorum was connected", line.Workstation, line.Round)
 		}
 	}
-	next := slices.IndexFunc(commits, func(each commit) bool { return each.executedAt.After(stall.start) })
+	next := slices.IndexFunc(commits, func(each commit) bool {
+		return each.executedAt.After(stall.start) &&
+			(!each.executedAt.Before(stall.end) || !check.isFinalizedByEarlierProposal(each, loss.start))
+	})
 	if next < 1 || !stall.start.Before(stall.end) ||
 		!check.require(promiseStall, !commits[next].executedAt.Before(stall.end),
-			"a block was finalized %v after the quorum was lost", commits[next].executedAt.Sub(loss.start)) {
+			"a block was finalized %v after the quorum was lost, without a quorum of votes for an earlier proposal",
+			commits[next].executedAt.Sub(loss.start)) {
 		return
 	}
 	delay := commits[next].executedAt.Sub(loss.end)

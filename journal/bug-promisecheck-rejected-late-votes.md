@@ -1,0 +1,15 @@
+# `promisecheck` rejected a commit that votes from before a split allow
+
+**Found by** a fault run with 10 validators.
+
+**Symptom.** One half executed a block 4.9 s into a split, and the checker reported a finalization without a quorum.
+
+**Cause.** The checker allowed 2 s for votes in transit, but votes do not expire. If some have crossed before the split, a validator that gets a missing payload completes the quorum at any later time.
+The logs of that run have no votes, so they do not show which one was late.
+
+**Fix.** Validators log each vote at level debug. A block that is first executed more than 2 s into the loss passes only if a quorum had by then voted in one view for a higher block, and the first of them before the loss. Without logged votes, it fails as before. The check of receipts is unchanged.
+
+**Cost.** One debug record for each vote.
+
+**Tests.** `TestLateVoteMayCompleteAQuorumDuringASplit` failed before. `TestCommitDuringASplitNeedsAQuorumForAnEarlierProposal` has six records that must still fail.
+`ledger.TestVotesFromBeforeASplitFinalizeOnlyTheirBlockDuringIt` shows such a commit 5 s into a split, and no further one.

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// newLateCommitFixture has a split from 100 s to 120 s, with a quorum of 3. Block 1 is executed at 105 s, after votes
+// for its child at 99 s, 99 s and 104 s. editVotes may change those votes.
+func newLateCommitFixture(editVotes func([]loggedVote), laterOffsets ...int) *fixture {
+	run := newFixture()
+	run.flags = []string{"--split", fmt.Sprint(testStart.Unix()+100, ",", testStart.Unix()+120)}
+	run.setCommits(append([]int{99, 105}, laterOffsets...)...)
+	var votes []loggedVote
+	for validator, offset := range []time.Duration{99 * time.Second, 99 * time.Second, 104 * time.Second} {
+		votes = append(votes, loggedVote{
+			castAt: testStart.Add(offset), validator: validator, epoch: 2, view: 7, height: 2,
+		})
+	}
+	votes = append(votes, loggedVote{castAt: votes[0].castAt, validator: 3, epoch: 2, view: 6, height: 1})
+	editVotes(votes)
+	for _, vote := range votes {
+		run.files[fmt.Sprintf("logs/validator-%d.log", vote.validator)] += fmt.Sprintf(
+			"time=%s level=DEBUG msg=\"vote cast\" epoch=%d view=%d height=%d\n",
+			vote.castAt.Format(time.RFC3339Nano), vote.epoch, vote.view, vote.height)
+	}
+	return run
+}
+
+func TestLateVoteMayCompleteAQuorumDuringASplit(t *testing.T) {
+	keepVotes := func([]loggedVote) {}
+	requireKept(t, newLateCommitFixture(keepVotes, 121), promiseStall)
+	requireKept(t, newLateCommitFixture(keepVotes, 121), promiseResume)
+	requireBroken(t, newLateCommitFixture(keepVotes, 126), promiseResume)
+	requireBroken(t, newLateCommitFixture(keepVotes, 110, 121), promiseStall)
+}
+
+func TestCommitDuringASplitNeedsAQuorumForAnEarlierProposal(t *testing.T) {
+	for name, editVotes := range map[string]func([]loggedVote){
+		"proposal after the split": func(votes []loggedVote) {
+			votes[0].castAt = testStart.Add(100*time.Second + clockTolerance)
+			votes[1].castAt = votes[0].castAt
+		},
+		"vote after the execution": func(votes []loggedVote) { votes[2].castAt = testStart.Add(106 * time.Second) },
+		"repeated voter":           func(votes []loggedVote) { votes[2].validator = 0 },
+		"different views":          func(votes []loggedVote) { votes[2].view++ },
+		"votes of an ended epoch":  func(votes []loggedVote) { votes[3].epoch++ },
+		"no votes for a child": func(votes []loggedVote) {
+			for index := range votes {
+				votes[index].height = 1
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) { requireBroken(t, newLateCommitFixture(editVotes, 121), promiseStall) })
+	}
+}
