@@ -32,6 +32,8 @@ type roundTripMeter struct {
 	// Both are by validator index.
 	roundTrips      []time.Duration
 	unansweredSince []time.Time
+	// latestAnswered holds the SentAt of the latest ping that each validator has answered.
+	latestAnswered []time.Duration
 	// peak is the highest quorum round trip of the recent past, and was last reached at peakAt.
 	peak   time.Duration
 	peakAt time.Time
@@ -42,6 +44,7 @@ func newRoundTripMeter(validatorCount int, now time.Time) roundTripMeter {
 		origin:          now,
 		roundTrips:      make([]time.Duration, validatorCount),
 		unansweredSince: make([]time.Time, validatorCount),
+		latestAnswered:  make([]time.Duration, validatorCount),
 	}
 }
 
@@ -101,7 +104,12 @@ func (instance *instance) handlePing(sender int, ping *Ping) error {
 // handlePong trusts the times in pong, because a faulty sender can choose its round trip by waiting anyway.
 func (instance *instance) handlePong(sender int, pong *Pong) error {
 	meter := &instance.roundTrips
-	linkTime := instance.host.Now().Sub(meter.origin) - pong.Ping.SentAt
+	if pong.Ping.SentAt < meter.latestAnswered[sender] {
+		return nil // A replaced connection can deliver its pings long after an outage.
+	}
+	elapsed := instance.host.Now().Sub(meter.origin)
+	meter.latestAnswered[sender] = min(pong.Ping.SentAt, elapsed) // SentAt may be from before a restart.
+	linkTime := elapsed - pong.Ping.SentAt
 	meter.roundTrips[sender] = max(linkTime+2*pong.SyncTime, 0)
 	meter.unansweredSince[sender] = time.Time{}
 	if sender == instance.replica.GetLeader() {
