@@ -281,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A faulty source kept a light gateway's workstations from checking their receipts](bug-light-gateway-relays-no-prefix.md) | |
 | [A light gateway verified a receipt against a key's former name](bug-light-gateway-verifies-a-former-name.md) | |
+| [`promisecheck` rejected a commit that votes from before a split allow](bug-promisecheck-rejected-late-votes.md) | |
 | [Reordered heartbeats made a light gateway discard check-ins](bug-reordered-heartbeats-discard-check-ins.md) | |
 | [The simulator's credit check counted a forger as healthy](bug-credit-check-counted-a-forger-as-healthy.md) | |
 | [The simulator's progress check omitted the overload pause](bug-progress-check-omitted-the-overload-pause.md) | |
@@ -333,6 +334,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | |
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
+| [Pings from a split replaced an honest leader 24 s after it](bug-stale-pongs-after-a-split.md) | |
 | [A stopped command blocked a member's other commands](bug-stopped-command-blocks-a-member.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
 | [A faulty validator could deny the credit of a replaced key (partly fixed)](bug-validator-denies-a-replaced-keys-credit.md) | |
