@@ -173,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The checks of missed rounds cost credit behind a slow link](bug-checks-cost-live-credit.md) | |
 | [A hospital could choose its position on the neighbor ring](bug-chosen-ring-position.md) | |
 | [Five suspected ways to exceed the close bound](bug-close-bound-suspicions.md) | |
+| [A CSR tensor with a stored zero did not load](bug-compressed-tensor-with-stored-zero.md) | |
 | [The documented loop of loss confirmations could hang](bug-confirm-loss-loop-hangs.md) | |
 | [The countersignature timeout ignored pauses of the grace period](bug-countersignature-timeout-ignored-pauses.md) | |
 | [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
@@ -335,6 +336,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
 | [Pings from a split replaced an honest leader 24 s after it](bug-stale-pongs-after-a-split.md) | |
+| [A state_dict lacked the versions of its modules](bug-state-dict-lacks-module-versions.md) | |
 | [A stopped command blocked a member's other commands](bug-stopped-command-blocks-a-member.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
 | [A faulty validator could deny the credit of a replaced key (partly fixed)](bug-validator-denies-a-replaced-keys-credit.md) | |

@@ -1,6 +1,7 @@
 """The differences between a model file and the state_dict of the network that loads it."""
 
 import warnings
+from collections import OrderedDict
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -36,11 +37,14 @@ def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module")
             "unchanged; `--tensor PATTERN=kept` saves their upload",
             stacklevel=3,
         )
-    state_dict = {name: _convert_layout(tensor, own[name]) for name, tensor in copy_to_state_dict(loaded).items()}
-    return NetworkMatch(state_dict | views, frozenset(views), unused)
+    tensors = {name: _convert_layout(name, tensor, own[name]) for name, tensor in copy_to_state_dict(loaded).items()}
+    state_dict = OrderedDict(tensors | views)
+    # Without the attribute _metadata, each module treats its tensors as those of its oldest version.
+    vars(state_dict).update(_metadata=getattr(own, "_metadata", None))
+    return NetworkMatch(state_dict, frozenset(views), unused)
 
 
-def _convert_layout(tensor: "torch.Tensor", target: "torch.Tensor") -> "torch.Tensor":
+def _convert_layout(name: str, tensor: "torch.Tensor", target: "torch.Tensor") -> "torch.Tensor":
     """Return the dense `tensor` in the layout of `target`, which `load_state_dict` requires."""
     import torch
 
@@ -48,7 +52,31 @@ def _convert_layout(tensor: "torch.Tensor", target: "torch.Tensor") -> "torch.Te
         return tensor
     has_blocks = target.layout in (torch.sparse_bsr, torch.sparse_bsc)
     blocksize = target.values().shape[-2 - target.dense_dim() :][:2] if has_blocks else None
-    return tensor.to_sparse(layout=target.layout, blocksize=blocksize, dense_dim=target.dense_dim())
+    sparse = tensor.to_sparse(layout=target.layout, blocksize=blocksize, dense_dim=target.dense_dim())
+    if target.layout == torch.sparse_coo or sparse.values().shape == target.values().shape:
+        return sparse
+    return _copy_to_pattern(name, tensor, target)
+
+
+def _copy_to_pattern(name: str, tensor: "torch.Tensor", target: "torch.Tensor") -> "torch.Tensor":
+    """Return `tensor` with the indexes of the compressed `target`, whose number of values loading cannot change."""
+    import torch
+
+    pattern = target.to("cpu", torch.int64, copy=True)
+    value_count = pattern.values().numel()
+    pattern.values().copy_(torch.arange(1, value_count + 1).view_as(pattern.values()))
+    value_numbers = pattern.to_dense()
+    is_stored = value_numbers > 0
+    if tensor[~is_stored].any():
+        raise ValueError(
+            f"the model's tensor {name!r} has nonzero values outside the network's {target.layout} pattern, as "
+            "after training with noise; use a dense or COO tensor, or train only the vector of its stored values"
+        )
+    values = tensor.new_empty(value_count)
+    values[value_numbers[is_stored] - 1] = tensor[is_stored]
+    result = pattern.to(tensor.dtype)
+    result.values().copy_(values.view_as(result.values()))
+    return result
 
 
 def _identify_storage(tensor: "torch.Tensor") -> object:

@@ -153,6 +153,30 @@ def test_sparse_and_conjugate_buffers_survive_a_task(tensor: torch.Tensor, tmp_p
     assert torch.equal(safetensors.torch.load_file(tmp_path / "trained")["buffer"], tensor.to_dense())
 
 
+@pytest.mark.parametrize("layout", [torch.sparse_csr, torch.sparse_csc, torch.sparse_bsr, torch.sparse_bsc])
+def test_compressed_buffer_loads_stored_zeros_and_refuses_further_values(layout: torch.layout, tmp_path: Path) -> None:
+    blocksize = (2, 2) if layout in (torch.sparse_bsr, torch.sparse_bsc) else None
+    network = torch.nn.Module()
+    network.register_buffer("edges", torch.eye(4).to_sparse(layout=layout, blocksize=blocksize))
+    expected = torch.diag(torch.tensor([0.0, 0, 3, 4]))
+    fedledger.save_model({"edges": expected}, tmp_path / "model")
+    network.load_state_dict(create_task(tmp_path / "model", tmp_path / "trained").get_state_dict(network))
+    assert torch.equal(network.get_buffer("edges").to_dense(), expected)
+
+    fedledger.save_model({"edges": torch.ones(4, 4)}, tmp_path / "dense")
+    with pytest.raises(ValueError, match=r"'edges'.*COO"):
+        create_task(tmp_path / "dense", tmp_path / "trained").get_state_dict(network)
+
+
+def test_modules_load_the_model_as_their_current_version(tmp_path: Path) -> None:
+    network: Any = torch.nn.Sequential(torch.nn.BatchNorm1d(2))
+    versions = []
+    network[0].register_load_state_dict_pre_hook(lambda *arguments: versions.append(arguments[3].get("version")))
+    fedledger.save_model(network.state_dict(), tmp_path / "model")
+    network.load_state_dict(create_task(tmp_path / "model", tmp_path / "trained").get_state_dict(network))
+    assert versions == [torch.nn.BatchNorm1d._version]
+
+
 def test_conjugate_view_is_not_tied_to_its_source(tmp_path: Path) -> None:
     source = torch.tensor([1 + 2j])
     fedledger.save_model({"source": source, "conjugate": source.conj()}, tmp_path / "model")
