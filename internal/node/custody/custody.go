@@ -172,11 +172,7 @@ func (custodian *Custodian) syncRecords() {
 		name := writeSegment(custodian.Store, custodian.State.Domain.Round, records)
 		return func() {
 			if custodian.isClosed {
-				// The segment may have reached the disk after the deletion at the end of the round.
-				custodian.Host.Go(func() func() {
-					custodian.Store.DeleteBlob(name)
-					return nil
-				})
+				custodian.deleteLateBlob(name)
 				return
 			}
 			custodian.isSyncing = false
@@ -189,6 +185,14 @@ func (custodian *Custodian) syncRecords() {
 			custodian.updateBatches()
 			custodian.OnStored()
 		}
+	})
+}
+
+// deleteLateBlob deletes a blob that may have reached the disk after the deletion at the end of the round.
+func (custodian *Custodian) deleteLateBlob(name string) {
+	custodian.Host.Go(func() func() {
+		custodian.Store.DeleteBlob(name)
+		return nil
 	})
 }
 

@@ -91,6 +91,10 @@ func (custodian *Custodian) spillShard(held *holding) {
 	custodian.Host.Go(func() func() {
 		custodian.Store.WriteBlob(name, shard)
 		return func() {
+			if custodian.isClosed {
+				custodian.deleteLateBlob(name)
+				return
+			}
 			held.spill = spillDone
 			held.setShard(nil)
 			custodian.updateBatches()
