@@ -245,6 +245,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
 | [A failed write of the release record cost the shares and shards](bug-full-disk-deletes-shares.md) | |
 | [An agent logged its own full disk as a refusal](bug-full-disk-logged-as-refusal.md) | |
+| [Open: a gateway can hide a rewritten log by withholding the prefix](bug-gateway-withholds-the-prefix.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [After a clipped round, the noise ruined matrices in unequal units](bug-growing-lines-taken-for-static.md) | |
@@ -406,6 +407,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`--run-config` misread a comma or a `#`](bug-run-config-comma-and-comment.md) | |
 | [A sample count above the enrolled maximum ended all credit](bug-sample-count-above-maximum.md) | |
 | [`save_state` deleted another state](bug-save-state-deletes-another-state.md) | |
+| [The search for f+1 refusals delayed the checks of missed rounds](bug-search-for-refusals-delays-missed-rounds.md) | |
 | [A second `confirm-loss` discarded the first](bug-second-loss-confirmation.md) | |
 | [Second moments show a lone patient and rare centered codes](bug-second-moments-leak.md) | |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |

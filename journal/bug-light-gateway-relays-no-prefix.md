@@ -8,4 +8,4 @@
   It serves an opening without a prefix only after f+1 validators have omitted it, as honest ones do for a gap in their log.
 - **Cost.** One more query for each source that omits the prefix, up to f.
 - **Tests.** `light.TestFaultySourceCannotWithholdThePrefixOfAnOpening`, `TestOpeningIsServedIfNoValidatorHasThePrefix`.
-- **Unchanged.** A faulty gateway can withhold the prefix from its own workstations.
+- **Unchanged.** A faulty gateway can [withhold the prefix](bug-gateway-withholds-the-prefix.md) from its own workstations.

@@ -8,7 +8,7 @@
   The round of its own check-in or upload is exempt.
 - **Tests.** `workstation.TestValidatorCannotDenyTheCreditOfAReplacedKey`, `TestMisstatedNameDoesNotDenyTheCreditOfAReplacedKey`
   and `TestNewKeyLearnsOfAMissingCreditBeforeItsFirstCredit`.
-- **Cost.** Until its first receipt after a start, such a client asks f+1 validators about each uncredited round. Behind a firewall that drops packets, that took 3.4 s in virtual time.
+- **Cost.** Until it has earned or [restored](bug-search-for-refusals-delays-missed-rounds.md) a receipt, such a client asks f+1 validators about each uncredited round. Behind a firewall that drops packets, that took 3.4 s in virtual time.
   A client that has no receipt of its new name yet needs f+1 refusals for a round in which another key earned under its former name.
 - **Open.** Before its first receipt of the name, a client can still be misled if it reaches no honest validator, or if its key is certified under another name.
   To require f+1 refusals there would leave a client behind a firewall without an outcome.

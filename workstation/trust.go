@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // ConflictError reports that a quorum has certified a log that has lost one of this workstation's receipts, or
@@ -45,6 +46,20 @@ func loadTrust(config Config) (*submission.Trust, error) {
 		}
 	}
 	return trust, nil
+}
+
+// RestoreCredit makes the client know its certified name from receipt, which an earlier process has stored. Until it
+// knows one, GetReceipt searches for f+1 refusals. The error reports a receipt that is invalid or another key's.
+func (client *Client) RestoreCredit(receipt *Receipt) error {
+	proof := auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}
+	head, _ := auditlog.ParseHead(proof.GetCheckpoint()) // VerifyReceipt reports a malformed checkpoint.
+	trust := submission.NewTrustFromVerifier(client.trust.GetVerifier().Rewind(head.Epoch), nil)
+	entry, err := trust.VerifyReceipt(&protocol.Response{Proof: &proof}, receipt.Round, client.key.GetPublicKey())
+	if err != nil {
+		return fmt.Errorf("verify the receipt of round %d: %w", receipt.Round, err)
+	}
+	client.recordCredit(entry)
+	return nil
 }
 
 // GetLastReceiptRound returns the round of the receipt that the client's trust holds, or 0.

@@ -166,6 +166,9 @@ func (agent *agent) runRounds(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := agent.Directory.restoreCredit(agent.client); err != nil {
+		agent.logger.Debug("no stored receipt certifies the workstation's name", "error", err)
+	}
 	agent.lastRecordedRound = lastRecord.Round
 	if agent.canResume(lastRecord) {
 		// The backlog must not write a record that a participation may replace.

@@ -52,6 +52,17 @@ func (directory Directory) newClient(configuration workstation.Config) (*worksta
 	return workstation.NewClient(configuration)
 }
 
+// restoreCredit gives client the latest stored receipt, if there is one.
+func (directory Directory) restoreCredit(client *workstation.Client) error {
+	rounds, err := directory.listRecordRounds()
+	for _, round := range slices.Backward(rounds) {
+		if record, err := directory.loadRecord(round, nil); err == nil && record.Receipt != nil {
+			return client.RestoreCredit(record.Receipt)
+		}
+	}
+	return err
+}
+
 // saveTrust writes only for the agent that holds the directory's lock, so that a command beside it cannot replace a
 // later state with its own.
 func (options Options) saveTrust(trust []byte) error {
