@@ -7,3 +7,4 @@
 - **Cost:** A gateway that fails for good during the uploads, with a missing workstation, delays that one round by the grace period. The close bound includes it.
 - **Tests:** Four cases of `deadline.TestUploadIsRepeatedAtAGatewayThatRestartsWithinTheGracePeriod`.
   `TestGatewayThatCrashesDuringTheUploadsIsAwaitedForTheGracePeriod` replaces a test that required no wait after such a crash, and bounds the delay as tightly.
+  `TestGatewayThatCrashesBeforeTheUploadsIsNotAwaited` covers an earlier crash.

@@ -68,6 +68,24 @@ func TestGatewayThatCrashesDuringTheUploadsIsAwaitedForTheGracePeriod(t *testing
 	}
 }
 
+func TestGatewayThatCrashesBeforeTheUploadsIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	cluster := newOutageCluster(t)
+	others := cluster.Workstations[:2*outageValidatorCount]
+	cluster.CheckIn(cluster.Workstations[len(others):]...)
+	cluster.RunFor(3 * time.Second) // A heartbeat of the member states the round.
+	cluster.Validators[outageValidatorCount].Stop()
+	cluster.RunFor(6 * time.Second) // It exceeds peers.ContactTimeout.
+	cluster.CheckIn(others...)
+	cluster.Mask(others...)
+	deadline := cluster.Validators[0].Node.Inspect().Deadline
+	cluster.Upload(others...)
+	cluster.WaitUntil("round 2", func() bool { return cluster.Validators[0].Node.GetStatus().Round == 2 })
+	if actual := cluster.GetTime().Sub(deadline); actual < 0 || actual > time.Second {
+		t.Errorf("the round ends %v after the deadline, expected 0 to 1s", actual)
+	}
+}
+
 func TestUploadIsRepeatedAtAGatewayThatRestartsLate(t *testing.T) {
 	const issue = "a crash around the deadline costs the round at a gateway without a standby"
 	for name, index := range map[string]int{"validator": 2, "member": outageValidatorCount} {
