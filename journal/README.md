@@ -283,6 +283,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A light gateway kept lost check-ins](bug-light-gateway-keeps-lost-check-ins.md) | |
 | [A faulty source kept a light gateway's workstations from checking their receipts](bug-light-gateway-relays-no-prefix.md) | |
 | [A light gateway verified a receipt against a key's former name](bug-light-gateway-verifies-a-former-name.md) | |
+| [A model without BatchNorm counters no longer loaded](bug-module-versions-refuse-old-batchnorm.md) | |
 | [`promisecheck` rejected a commit that votes from before a split allow](bug-promisecheck-rejected-late-votes.md) | |
 | [Reordered heartbeats made a light gateway discard check-ins](bug-reordered-heartbeats-discard-check-ins.md) | |
 | [The simulator's credit check counted a forger as healthy](bug-credit-check-counted-a-forger-as-healthy.md) | |
@@ -334,6 +335,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
 | [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | |
 | [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | |
+| [`validator restore` announced a wait that does not happen](bug-restore-announces-a-wait.md) | |
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
 | [A shard that was written after its round stayed on the disk](bug-spilled-shard-outlives-its-round.md) | |

@@ -167,9 +167,12 @@ func newValidatorRestoreCommand() *cobra.Command {
 					"supply them. An incremental archive needs the directory segments beside it.\n",
 					contents.LostSegmentCount)
 			}
-			if contents.Round == 0 {
-				fmt.Fprintln(output, "The validator waits until a peer supplies the ledger.")
-			} else {
+			switch {
+			case founding.IsLightGateway(*directory):
+				fmt.Fprintln(output, "A member or a standby needs no ledger.")
+			case contents.Round == 0:
+				fmt.Fprintln(output, "A validator without data waits until a peer supplies the ledger.")
+			default:
 				fmt.Fprintln(output, "Later entries come from the peers. If a quorum has lost its data, the "+
 					"validator waits until it has heard from all, and the ledger continues from the longest log.")
 			}

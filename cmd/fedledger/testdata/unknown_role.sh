@@ -4,7 +4,7 @@ cp genesis.json clinic/
 apply_change add-member clinic/request.json
 fedledger validator backup clinic.zip --plaintext --include-data=false --directory clinic
 mv clinic original
-fedledger validator restore clinic.zip --directory old
+expect_output 'needs no ledger' fedledger validator restore clinic.zip --directory old
 rm old/request.json
 fedledger validator backup old.zip --plaintext --include-data=false --directory old
 

@@ -40,7 +40,10 @@ def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module")
     tensors = {name: _convert_layout(name, tensor, own[name]) for name, tensor in copy_to_state_dict(loaded).items()}
     state_dict = OrderedDict(tensors | views)
     # Without the attribute _metadata, each module treats its tensors as those of its oldest version.
-    vars(state_dict).update(_metadata=getattr(own, "_metadata", None))
+    # That suits a module with a missing tensor, such as a BatchNorm that was saved without num_batches_tracked.
+    incomplete_modules = {name.rpartition(".")[0] for name in own if name not in state_dict}
+    metadata = {name: entry for name, entry in getattr(own, "_metadata", {}).items() if name not in incomplete_modules}
+    vars(state_dict).update(_metadata=metadata)
     return NetworkMatch(state_dict, frozenset(views), unused)
 
 

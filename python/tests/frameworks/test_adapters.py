@@ -177,6 +177,14 @@ def test_modules_load_the_model_as_their_current_version(tmp_path: Path) -> None
     assert versions == [torch.nn.BatchNorm1d._version]
 
 
+def test_model_without_batchnorm_counters_loads(tmp_path: Path) -> None:
+    network = torch.nn.Sequential(torch.nn.BatchNorm1d(2))
+    model = {name: tensor + 1 for name, tensor in network.state_dict().items() if name != "0.num_batches_tracked"}
+    fedledger.save_model(model, tmp_path / "model")
+    network.load_state_dict(create_task(tmp_path / "model", tmp_path / "trained").get_state_dict(network))
+    assert torch.equal(network.get_buffer("0.running_var"), model["0.running_var"])
+
+
 def test_conjugate_view_is_not_tied_to_its_source(tmp_path: Path) -> None:
     source = torch.tensor([1 + 2j])
     fedledger.save_model({"source": source, "conjugate": source.conj()}, tmp_path / "model")
