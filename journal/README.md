@@ -217,6 +217,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A gateway that crashed over 3 s before the upload deadline was not awaited](bug-early-gateway-crash-loses-credit.md) | |
 | [The runner charged two rounds' egress to one](bug-egress-charged-to-an-earlier-round.md) | |
 | [An emptied or copied quorum released both secrets of a workstation](bug-emptied-quorum-keeps-share-keys.md) | |
+| [`encryption apply` left the target of a symbolic link in plaintext](bug-encryption-left-a-linked-key-in-plaintext.md) | |
+| [`encryption apply` on a key directory skipped the validator's lock](bug-encryption-of-a-key-directory-skipped-the-lock.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
 | [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -71,8 +72,12 @@ func encryptDirectory(directory string) ([]string, error) {
 func lockKeyDirectory(directory string) (keyDirectory string, unlock func(), err error) {
 	keyDirectory = config.GetKeyDirectory(directory)
 	if _, err := os.Stat(keyDirectory); errors.Is(err, fs.ErrNotExist) {
-		unlock, err = durable.LockDirectory(directory, durable.ExclusiveLock)
-		return directory, unlock, err
+		serviceDirectory, isFound := findServiceDirectory(directory)
+		if !isFound {
+			unlock, err = durable.LockDirectory(directory, durable.ExclusiveLock)
+			return directory, unlock, err
+		}
+		keyDirectory, directory = directory, serviceDirectory
 	}
 	dataDirectory, err := config.LoadDataDirectory(directory)
 	if err != nil {
@@ -80,4 +85,23 @@ func lockKeyDirectory(directory string) (keyDirectory string, unlock func(), err
 	}
 	unlock, err = store.LockRecords(dataDirectory)
 	return keyDirectory, unlock, err
+}
+
+// findServiceDirectory returns the directory of the validator or gateway that owns keyDirectory. It tries the lexical
+// and the physical parent, which differ if keyDirectory is a symbolic link.
+func findServiceDirectory(keyDirectory string) (directory string, isFound bool) {
+	absolutePath, absoluteError := filepath.Abs(keyDirectory)
+	targetPath, targetError := filepath.EvalSymlinks(absolutePath)
+	if absoluteError != nil || targetError != nil {
+		return "", false
+	}
+	for _, parent := range []string{filepath.Dir(absolutePath), filepath.Dir(targetPath)} {
+		if path, err := filepath.EvalSymlinks(config.GetKeyDirectory(parent)); err != nil || path != targetPath {
+			continue
+		}
+		if _, err := os.Stat(filepath.Join(parent, config.FileName)); !errors.Is(err, fs.ErrNotExist) {
+			return parent, true
+		}
+	}
+	return "", false
 }

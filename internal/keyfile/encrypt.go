@@ -46,7 +46,13 @@ func EncryptKeys(keyDirectory string) ([]string, error) {
 	}
 	for index, path := range paths {
 		durable.RemovePartialFiles(keyDirectory, filepath.Base(path))
-		if err := durable.ReplaceFile(path, ciphertexts[index].Bytes(), 0o600); err != nil {
+		// Replacing a symbolic link would leave the plaintext in its target.
+		targetPath, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return nil, err
+		}
+		durable.RemovePartialFiles(filepath.Dir(targetPath), filepath.Base(targetPath))
+		if err := durable.ReplaceFile(targetPath, ciphertexts[index].Bytes(), 0o600); err != nil {
 			return nil, err
 		}
 	}
