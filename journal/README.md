@@ -193,6 +193,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`task.deadline` had passed when the task arrived](bug-deadline-before-the-task.md) | |
 | [A workstation's wrong clock made `task.deadline` late](bug-deadline-of-a-wrong-clock.md) | |
 | [After a gateway's start, `task.deadline` assumed 1 Gbit/s](bug-deadline-of-an-unmeasured-link.md) | |
+| [Decaying values of a non-negative tensor became negative](bug-decaying-values-became-negative.md) | |
 | [`socket.setdefaulttimeout` ended a trainer](bug-default-socket-timeout.md) | |
 | [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
@@ -234,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`audit sync` through a light gateway reported a false rollback](bug-false-rollback-through-gateway.md) | |
 | [A start on a nearly full disk ended with a fatal error of the runtime](bug-fatal-error-on-a-full-disk.md) | |
 | [A faulty and a lagging validator caused a false rollback through a light gateway](bug-faulty-and-lagging-rollback.md) | |
+| [The floor of topic models took decoys from transition matrices](bug-fewer-decoys-in-transition-matrices.md) | |
 | [After more than f wrong clocks, a final statement changed](bug-final-statement-changes.md) | |
 | [Members' finalized and first batches could fill a validator's disk](bug-finalized-batches-fill-the-disk.md) | |
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |

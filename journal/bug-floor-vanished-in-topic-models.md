@@ -20,6 +20,7 @@ With hard assignments, no trial showed them. Release 275925f showed them in ever
 
 **Cost.** 2 to 5% of a topic's mass goes to absent codes, as with hard assignments. Each non-negative matrix takes another pass, which was not timed.
 In 18 cases of counts, frequencies, centroids and Gaussian tables beside absent codes, the accuracy moved by at most 0.3 points.
+The smallest rates of a heavy-tailed Poisson table came out 2.3 times too high, for 1.8 times before.
 
 **Test.** `TestTopicModelDoesNotShowRareCodes` failed before.
 

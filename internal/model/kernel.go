@@ -76,6 +76,10 @@ func roundSums(destination []int32, differences, noise []float64, words []uint32
 	}
 }
 
+// Below minRoundedMarginShare of the margin, a value is so few integer units that the number of workstations that round
+// down is far from normally distributed, and can exceed it.
+const minRoundedMarginShare = 0.5
+
 // truncateNearZero rounds a negative result of roundSums toward zero instead, if the square of the trained value is
 // below margin times the global value. It still rounds a safe part of the fall at random, because in a large roster the
 // whole fall can be less than one unit.
@@ -87,6 +91,9 @@ func truncateNearZero(integers []int32, differences, noise, trained []float64, w
 			change := differences[index] + noise[index]
 			// The square of what this fall leaves of the global value is at least margin times the fall.
 			safeChange := max(change, -global*global/(float64(2*global)+margin))
+			if global < minRoundedMarginShare*margin {
+				safeChange = 0
+			}
 			rounded := (int64(safeChange*factor*0x1p32) + int64(words[index])) >> 32
 			integers[index] = min(int32(change*factor), int32(rounded))
 		}

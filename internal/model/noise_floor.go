@@ -84,8 +84,6 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 		return
 	}
 	tensor.isSecondTermOmitted = tensor.hasUnequalUnits(quartile, activeCount)
-	histogram = tensor.excludeVanishingCells(histogram, blocks)
-	quartile, _ = histogram.findQuantile(0.25)
 	inactiveCount := tensor.CountElements() - activeCount
 	evenFloor := math.Sqrt(tensor.squaredNorm / float64(inactiveCount))
 	rootMeanSquare := math.Sqrt(tensor.squaredNorm / float64(activeCount))
@@ -108,10 +106,14 @@ func (tensor *tensorUpdate) setFloor(blocks []block, share float64) {
 		tensor.reflectedFloor = tensor.floor
 	case quartile > 0 && inactiveCount > 0:
 		typical := tensor.typicalDifference
+		tensor.decoyProbability = computeDecoyProbability(min(typical, maxFloorNorm*evenFloor) / typical)
+		// The exclusion raises only the floors. Rarer decoys would show rare codes wherever the floor is at its limit.
+		histogram = tensor.excludeVanishingCells(histogram, blocks)
+		quartile, _ = histogram.findQuantile(0.25)
+		typical = max(typical, min(maxQuartileRatio*quartile, rootMeanSquare))
 		tensor.floor = min(typical, maxFloorNorm*evenFloor)
 		evenMass := activeMass / float64(inactiveCount)
 		tensor.reflectedFloor = min(share*typical, maxReflectedMass*evenMass)
-		tensor.decoyProbability = computeDecoyProbability(tensor.floor / typical)
 		// A few inactive elements are more likely features that this site lacks, in any unit, than rare codes.
 		sparsity := min(1, float64(inactiveCount)/float64(tensor.CountElements())/minSparseShare)
 		unitShare := sparsity / 4

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -63,4 +64,39 @@ func TestTopicModelDoesNotShowRareCodes(t *testing.T) {
 func TestTopicModelWithFewAbsentCodesDoesNotShowRareCodes(t *testing.T) {
 	knownissue.ExpectFailure(t, "with fewer than minEmptyLineCount empty lines, vanishing cells still set the floor",
 		func() error { return checkTopicModelHidesRareCodes(15, false) })
+}
+
+// The off-diagonal probabilities count as vanishing, and their sum limits the floor, so only decoys hide a rare state.
+func TestTransitionMatrixDoesNotShowRareStates(t *testing.T) {
+	const order, commonCount, secretCount, trialCount, minMeanErrorCount = 64, 24, 8, 100, 5.5
+	random := rand.New(rand.NewPCG(1, 1))
+	errorCount := 0
+	for range trialCount {
+		initial := make([]float64, order*order)
+		for index := range initial {
+			if row, column := index/order, index%order; row == column {
+				initial[index] = 0.9
+			} else if max(row, column) < commonCount && random.Float64() < 0.2 {
+				initial[index] = 0.02 * random.ExpFloat64()
+			}
+		}
+		consortium := newTestConsortium(buildTable(order, initial))
+		changes := consortium.trainTable(4, func(site, index int, global float64) float64 {
+			switch row := index / order; {
+			case row >= commonCount:
+				return global
+			case site == 0 && row < secretCount && index%order == commonCount+row:
+				return 0.001
+			}
+			return math.Abs(global + 0.03*math.Sqrt(global)*random.NormFloat64())
+		})
+		scores := make([]float64, order)
+		for index, change := range changes[:commonCount*order] {
+			scores[index%order] += change
+		}
+		errorCount += countThresholdErrors(scores[commonCount:], func(state int) bool { return state < secretCount })
+	}
+	if mean := float64(errorCount) / trialCount; mean < minMeanErrorCount {
+		t.Errorf("the best threshold makes %g errors on average, expected at least %g", mean, minMeanErrorCount)
+	}
 }
