@@ -21,6 +21,7 @@ With hard assignments, no trial showed them. Release 275925f showed them in ever
 **Cost.** 2 to 5% of a topic's mass goes to absent codes, as with hard assignments. Each non-negative matrix takes another pass, which was not timed.
 In 18 cases of counts, frequencies, centroids and Gaussian tables beside absent codes, the accuracy moved by at most 0.3 points.
 The smallest rates of a heavy-tailed Poisson table came out 2.3 times too high, for 1.8 times before.
+In 40 trials, XᵀX of indicators, absent codes and 4 uncentered lab values had an R² of 0.32 with a small ridge, for 0.47 before, and 0.86 with a large one, for 0.87. Plain averaging gives about 0.92.
 
 **Test.** `TestTopicModelDoesNotShowRareCodes` failed before.
 
