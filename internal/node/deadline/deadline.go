@@ -45,8 +45,9 @@ type Timer struct {
 	// mustAbort is set in the check-in phase of a round with too few eligible workstations.
 	mustAbort bool
 	// timeLimit is up to date as of chargedAt.
-	timeLimit timeLimit
-	chargedAt time.Time
+	timeLimit    timeLimit
+	chargedAt    time.Time
+	saveInterval time.Duration
 	// startedAt and deadline are zero until the timer starts. Both move later while it is paused.
 	startedAt, deadline time.Time
 	updatedAt, dueAt    time.Time
@@ -77,7 +78,7 @@ type Timer struct {
 func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.Table, state *round.State) *Timer {
 	return &Timer{
 		host: host, store: records, ledger: ledger, peers: table, state: state,
-		phase: state.Phase, createdAt: host.Now(),
+		phase: state.Phase, createdAt: host.Now(), saveInterval: minSaveInterval,
 		mustAbort: state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// The time limit is saved when the unsaved part exceeds minSaveInterval and the timer's age over saveDivisor.
 	minSaveInterval = time.Second
 	saveDivisor     = 4
+	// minSaveIntervalAfterRestart replaces minSaveInterval, because each further restart loses the unsaved part.
+	minSaveIntervalAfterRestart = 200 * time.Millisecond
 )
 
 var timeLimitKey = store.NewKey("deadline/budget")
@@ -41,6 +43,7 @@ func (timer *Timer) startWithinTimeLimit(now time.Time) {
 		saved, err := wire.Decode[timeLimit](data)
 		if err == nil && saved.Round == timer.timeLimit.Round && saved.Phase == timer.phase {
 			timer.timeLimit = *saved
+			timer.saveInterval = minSaveIntervalAfterRestart
 			timer.resumption.RecordRestart(now)
 		}
 	}
@@ -65,7 +68,7 @@ func (timer *Timer) chargeTimeLimit(now time.Time) {
 	elapsed := now.Sub(timer.chargedAt)
 	// The start of a pause gives back the time in which its cause was undetected.
 	isExtended := timer.isPaused && timer.deadline.Sub(now) > timer.timeLimit.UntilDeadline
-	if !isExtended && elapsed < max(minSaveInterval, now.Sub(timer.createdAt)/saveDivisor) {
+	if !isExtended && elapsed < max(timer.saveInterval, now.Sub(timer.createdAt)/saveDivisor) {
 		return
 	}
 	timer.chargedAt = now
