@@ -11,7 +11,7 @@
 #
 #   start; wait_for_phase 1 submit                   then partition a few machines one way for some seconds
 #   wait_until_stopped; (power cut); restart         three times: in check-in, uploads and recovery
-#   wait_for_phase 5 submit; (split in halves); record_split SECONDS; (heal)
+#   wait_for_phase 5 submit; (split in halves by index); record_split SECONDS; (heal)
 #   collect
 set -euo pipefail
 
@@ -138,6 +138,7 @@ step_collect() {
 	until [[ -e result/exit-code ]]; do sleep 1; done
 	grep -Ev '^(  |validator )' "$output/merge.log"
 	cp "$plan/scenario.json" split result
+	echo $((validator_count / 2)) >result/split-side-size
 	# The receipts repeat checkpoints at distances beyond the window of gzip.
 	XZ_OPT=-3 tar -cJf "$output/result.tar.xz" -C result .
 }
@@ -149,7 +150,8 @@ check_run() {
 		[[ ! -e $directory/result.tar.xz ]] || tar -xf "$directory/result.tar.xz" -C "$result"
 		for path in "$directory"/validator-*.log.gz; do gzip -dc "$path" >"$result/logs/$(basename "$path" .gz)"; done
 	done
-	promisecheck --split "$(<"$result/split")" "$result/scenario.json" "$result"
+	promisecheck --split "$(<"$result/split")" --split-side-size "$(<"$result/split-side-size")" \
+		"$result/scenario.json" "$result"
 	grep -qs "\"type\":\"epoch\",\"round\":$removal_round," "$result"/validators/*/entries.jsonl ||
 		{ echo "the validators did not change after round $removal_round" >&2 && return 1; }
 	(($(<"$result/exit-code") == 0)) || { echo "the runner's checks failed; see merge.log" >&2 && return 1; }

@@ -167,8 +167,10 @@ func checkDurationUnits(content []byte) error {
 	if err := DecodeFile(FileName, content, &values); err != nil {
 		return err
 	}
-	for _, key := range []string{"share_key_lifetime", "scrub_interval"} {
-		if number, isInteger := values[key].(int64); isInteger {
+	for key, value := range values {
+		// The decoder ignores the case of keys.
+		isDuration := strings.EqualFold(key, "share_key_lifetime") || strings.EqualFold(key, "scrub_interval")
+		if number, isInteger := value.(int64); isInteger && isDuration {
 			return fmt.Errorf("%s is %d, expected a duration with a unit, such as '6h'", key, number)
 		}
 	}

@@ -78,7 +78,7 @@ func TestResolvePath(t *testing.T) {
 }
 
 func TestLoadRefusesADurationWithoutAUnit(t *testing.T) {
-	for _, key := range []string{"share_key_lifetime", "scrub_interval"} {
+	for _, key := range []string{"share_key_lifetime", "scrub_interval", "Scrub_Interval"} {
 		if _, err := loadContent(t, key+" = 86400"); err == nil || !strings.Contains(err.Error(), key+" is 86400") {
 			t.Errorf("Load of %s without a unit: %v, expected an error that names the key", key, err)
 		}

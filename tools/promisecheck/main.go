@@ -28,6 +28,8 @@ type options struct {
 	maxRosterTime time.Duration
 	// splits lists the times in which a partition from outside the scenario left no quorum.
 	splits []interval
+	// splitSideSize, unless 0, is the index of the first validator on the second side of the splits.
+	splitSideSize int
 }
 
 // checker counts the checks and collects the violations of each promise.
@@ -78,6 +80,12 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 			var start, end float64
 			_, err := fmt.Sscanf(text, "%f,%f", &start, &end)
 			check.splits = append(check.splits, interval{convertUnixSeconds(start), convertUnixSeconds(end)})
+			return err
+		})
+	flags.Func("split-side-size",
+		"the validators below this `index` are on one side of --split; without it, no late vote excuses a commit",
+		func(text string) (err error) {
+			check.splitSideSize, err = strconv.Atoi(text)
 			return err
 		})
 	hasAgents := flags.Bool("agents", false, "check a run of tools/agent-run.sh; the arguments are its directories")

@@ -42,6 +42,7 @@ type commit struct {
 	executedAt time.Time
 	round      int
 	height     int
+	validator  int
 	// isRecovering reports that shares or votes are due, so the ledger is not idle.
 	isRecovering, hasResult bool
 }
@@ -60,7 +61,8 @@ func (check *checker) readCommits() []commit {
 				key := [2]int{round, height}
 				if first, isKnown := byHeight[key]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
 					byHeight[key] = commit{
-						executedAt, round, height, match[4] == "recovery" && match[5] == "false", match[5] == "true",
+						executedAt, round, height, validator,
+						match[4] == "recovery" && match[5] == "false", match[5] == "true",
 					}
 				}
 			}
@@ -113,7 +115,7 @@ func (check *checker) checkQuorumLoss(loss interval, commits []commit) {
 	}
 	next := slices.IndexFunc(commits, func(each commit) bool {
 		return each.executedAt.After(stall.start) &&
-			(!each.executedAt.Before(stall.end) || !check.isFinalizedByEarlierProposal(each, loss.start))
+			(!each.executedAt.Before(stall.end) || !check.isFinalizedByEarlierProposal(each, loss))
 	})
 	if next < 1 || !stall.start.Before(stall.end) ||
 		!check.require(promiseStall, !commits[next].executedAt.Before(stall.end),

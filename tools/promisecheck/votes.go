@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -42,23 +43,32 @@ func (check *checker) readVotes(endTime time.Time) []loggedVote {
 	return byEpoch[latestEpoch]
 }
 
-// isFinalizedByEarlierProposal reports whether a quorum voted in one view for a block above executed, and the first of
-// them before lossStart. Votes do not expire, so those from before a loss of the quorum can be completed at any time
-// during it. No block that is proposed later can get a quorum.
-func (check *checker) isFinalizedByEarlierProposal(executed commit, lossStart time.Time) bool {
-	votersByView, isEarlierView := map[int]map[int]bool{}, map[int]bool{}
+// isFinalizedByEarlierProposal reports whether a block above executed, in the view after its parent's, was proposed
+// before the split and has a quorum of votes that are from before the split or from the executing validator's side.
+// Votes do not expire, so that side can complete a quorum at any time.
+func (check *checker) isFinalizedByEarlierProposal(executed commit, split interval) bool {
+	if check.splitSideSize <= 0 || !slices.Contains(check.splits, split) {
+		return false
+	}
+	type blockKey struct{ view, height int }
+	votersByBlock, isEarlierBlock := map[blockKey]map[int]bool{}, map[blockKey]bool{}
 	for _, vote := range check.readVotes(executed.executedAt) {
-		if vote.height <= executed.height {
+		isEarlier := vote.castAt.Before(split.start.Add(clockTolerance))
+		isOnSameSide := (vote.validator < check.splitSideSize) == (executed.validator < check.splitSideSize)
+		if !isEarlier && !isOnSameSide {
 			continue
 		}
-		if votersByView[vote.view] == nil {
-			votersByView[vote.view] = map[int]bool{}
+		block := blockKey{vote.view, vote.height}
+		if votersByBlock[block] == nil {
+			votersByBlock[block] = map[int]bool{}
 		}
-		votersByView[vote.view][vote.validator] = true
-		isEarlierView[vote.view] = isEarlierView[vote.view] || vote.castAt.Before(lossStart.Add(clockTolerance))
+		votersByBlock[block][vote.validator] = true
+		isEarlierBlock[block] = isEarlierBlock[block] || isEarlier
 	}
-	for view, voters := range votersByView {
-		if isEarlierView[view] && len(voters) >= getQuorum(len(check.getValidatorsAt(lossStart))) {
+	for block, voters := range votersByBlock {
+		parent := blockKey{block.view - 1, block.height - 1}
+		if block.height > executed.height && isEarlierBlock[block] && isEarlierBlock[parent] &&
+			len(voters) >= getQuorum(len(check.getValidatorsAt(split.start))) {
 			return true
 		}
 	}

@@ -11,11 +11,12 @@ import (
 func newLateCommitFixture(editVotes func([]loggedVote), laterOffsets ...int) *fixture {
 	run := newFixture()
 	run.flags = []string{"--split", fmt.Sprint(testStart.Unix()+100, ",", testStart.Unix()+120)}
+	run.flags = append(run.flags, "--split-side-size", "2")
 	run.setCommits(append([]int{99, 105}, laterOffsets...)...)
 	var votes []loggedVote
-	for validator, offset := range []time.Duration{99 * time.Second, 99 * time.Second, 104 * time.Second} {
+	for index, offset := range []time.Duration{99 * time.Second, 99 * time.Second, 104 * time.Second} {
 		votes = append(votes, loggedVote{
-			castAt: testStart.Add(offset), validator: validator, epoch: 2, view: 7, height: 2,
+			castAt: testStart.Add(offset), validator: 2 - index, epoch: 2, view: 7, height: 2,
 		})
 	}
 	votes = append(votes, loggedVote{castAt: votes[0].castAt, validator: 3, epoch: 2, view: 6, height: 1})
@@ -42,10 +43,12 @@ func TestCommitDuringASplitNeedsAQuorumForAnEarlierProposal(t *testing.T) {
 			votes[0].castAt = testStart.Add(100*time.Second + clockTolerance)
 			votes[1].castAt = votes[0].castAt
 		},
-		"vote after the execution": func(votes []loggedVote) { votes[2].castAt = testStart.Add(106 * time.Second) },
-		"repeated voter":           func(votes []loggedVote) { votes[2].validator = 0 },
-		"different views":          func(votes []loggedVote) { votes[2].view++ },
-		"votes of an ended epoch":  func(votes []loggedVote) { votes[3].epoch++ },
+		"vote after the execution":  func(votes []loggedVote) { votes[2].castAt = testStart.Add(106 * time.Second) },
+		"repeated voter":            func(votes []loggedVote) { votes[2].validator = 1 },
+		"vote on the other side":    func(votes []loggedVote) { votes[2].validator = 3 },
+		"parent of an earlier view": func(votes []loggedVote) { votes[3].view-- },
+		"different views":           func(votes []loggedVote) { votes[2].view++ },
+		"votes of an ended epoch":   func(votes []loggedVote) { votes[3].epoch++ },
 		"no votes for a child": func(votes []loggedVote) {
 			for index := range votes {
 				votes[index].height = 1
