@@ -29,3 +29,14 @@ func TestSpentQuotasKeepTheStoreWithinItsBound(t *testing.T) {
 		t.Errorf("%d quotas were spent early, expected at least 2", count)
 	}
 }
+
+// On slow links, validator 3 votes for several blocks of quota payloads that lose their heights to other blocks.
+func TestAbandonedBlocksKeepTheStoreWithinItsBound(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.GenerateStallSchedule(9112816, 4)
+	schedule.InvestigateEveryRound()
+	schedule.DrawLinkRates()
+	if count := runSchedule(t, schedule).Counts["quotas spent early"]; count < 2 {
+		t.Errorf("%d quotas were spent early, expected at least 2", count)
+	}
+}

@@ -19,6 +19,7 @@ import (
 // Tables of package ledger, which the checks read to see what is synced.
 const (
 	safetyTable    = "ledger.safety"
+	blockTable     = "ledger.block"
 	finalizedTable = "ledger.finalized"
 	payloadTable   = "ledger.payload"
 )

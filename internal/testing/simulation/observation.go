@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -109,8 +110,9 @@ func (validator *validator) checkStoreSize() {
 }
 
 // sumQuotaPayloadBytes returns the size of up to two stored copies of each payload of StallSpentQuota, because the
-// ledger orders one before its round and again in it. Further copies, all references and the payloads of rounds that
-// are no longer retained count toward the limit.
+// ledger orders one before its round and again in it, and of its copies for abandoned blocks. Further copies, all
+// references and the payloads of rounds that are no longer retained count toward the limit. The references thus bound
+// the number of copies for abandoned blocks.
 func (validator *validator) sumQuotaPayloadBytes() (sizeBytes int) {
 	if len(validator.world.quotaPayloads) == 0 {
 		return 0
@@ -121,16 +123,57 @@ func (validator *validator) sumQuotaPayloadBytes() (sizeBytes int) {
 			remainingCounts[payload.digest] = 2
 		}
 	}
+	abandonedKeys := validator.collectAbandonedPayloadKeys()
 	end := store.NewKey(payloadTable, math.MaxUint64)
 	validator.disk.Scan(store.NewKey(payloadTable), end, func(key, value []byte) bool {
 		digest := wire.Digest(key[len(key)-len(wire.Digest{}):])
-		if remainingCounts[digest] > 0 {
+		remainingCount, isRetained := remainingCounts[digest]
+		if isRetained && abandonedKeys[string(key)] {
+			sizeBytes += len(key) + len(value)
+		} else if remainingCount > 0 {
 			remainingCounts[digest]--
 			sizeBytes += len(key) + len(value)
 		}
 		return true
 	})
 	return sizeBytes
+}
+
+// collectAbandonedPayloadKeys returns the keys in payloadTable that only abandoned blocks reference: blocks that were
+// stored for a vote, at a height where another block is finalized. The ledger keeps them until it prunes that height.
+func (validator *validator) collectAbandonedPayloadKeys() map[string]bool {
+	type finalizedRecord struct {
+		_      struct{} `cbor:",toarray"`
+		Block  safety.Block
+		Digest wire.Digest
+		Proof  *safety.QuorumCertificate
+	}
+	// A position is the encoded height and epoch, which follow the table in a key.
+	finalizedByPosition := map[string][]byte{}
+	start := store.NewKey(finalizedTable)
+	validator.disk.Scan(start, store.NewKey(finalizedTable, math.MaxUint64), func(key, value []byte) bool {
+		finalizedByPosition[string(key[len(start):])] = bytes.Clone(value)
+		return true
+	})
+	abandonedKeys := map[string]bool{}
+	start = store.NewKey(blockTable)
+	validator.disk.Scan(start, store.NewKey(blockTable, math.MaxUint64), func(key, value []byte) bool {
+		position := string(key[len(start) : len(key)-len(wire.Digest{})])
+		finalized, isFinalized := finalizedByPosition[position]
+		// The record of a finalized block embeds the block's encoding.
+		if !isFinalized || bytes.Contains(finalized, value) {
+			return true
+		}
+		prefix := string(store.NewKey(payloadTable)) + position
+		for _, reference := range decode[safety.Block](value).References {
+			abandonedKeys[prefix+string(reference.Digest[:])] = true
+		}
+		for _, reference := range decode[finalizedRecord](finalized).Block.References {
+			delete(abandonedKeys, prefix+string(reference.Digest[:]))
+		}
+		return true
+	})
+	return abandonedKeys
 }
 
 // logHandler fails the run if an honest node logs an error or rejects the message of an honest node as invalid.
