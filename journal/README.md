@@ -196,6 +196,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Decaying values of a non-negative tensor became negative](bug-decaying-values-became-negative.md) | |
 | [`socket.setdefaulttimeout` ended a trainer](bug-default-socket-timeout.md) | |
 | [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
+| [The deletion of a linked share key left its target](bug-deletion-left-a-linked-share-key.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A validator that missed its departure kept its secrets if one former peer was gone](bug-departed-founder-needs-every-peer.md) | |
 | [An added validator that missed its departure kept its secrets if one peer was gone](bug-departed-newcomer-needs-every-peer.md) | |

@@ -29,7 +29,7 @@ func (directory ShareKeyStore) DeleteKey(publicKey escrow.PublicShareKey) error 
 		key, err := loadFile(path, shareKeyType, escrow.DeriveShareKey)
 		if err == nil && key.GetPublicKey() == publicKey {
 			durable.RemovePartialFiles(string(directory), filepath.Base(path))
-			err = os.Remove(path)
+			err = removeKeyFile(path)
 		}
 		if err != nil {
 			return err
@@ -46,7 +46,24 @@ func (directory ShareKeyStore) DeleteAllKeys() error {
 	}
 	durable.RemovePartialFiles(string(directory), "share-*.key")
 	for _, number := range numbers {
-		err = errors.Join(err, durable.RemoveFile(getShareKeyPath(string(directory), number)))
+		err = errors.Join(err, removeKeyFile(getShareKeyPath(string(directory), number)))
 	}
 	return err
+}
+
+// removeKeyFile durably removes path, and its target if it is a symbolic link. It removes the link first, because a
+// dangling one would prevent the next start.
+func removeKeyFile(path string) error {
+	if _, err := os.Readlink(path); err != nil {
+		return durable.RemoveFile(path)
+	}
+	targetPath, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return durable.RemoveFile(path)
+	}
+	if err := durable.RemoveFile(path); err != nil {
+		return err
+	}
+	durable.RemovePartialFiles(filepath.Dir(targetPath), filepath.Base(targetPath))
+	return durable.RemoveFile(targetPath)
 }
