@@ -340,6 +340,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
 | [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | |
 | [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | |
+| [Replays spent the allowance that a check-in needed](bug-replays-spend-the-allowance.md) | |
 | [Restart loops prolonged the grace period](bug-restart-loops-prolong-the-grace-period.md) | |
 | [`validator restore` announced a wait that does not happen](bug-restore-announces-a-wait.md) | |
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |

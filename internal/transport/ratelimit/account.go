@@ -117,6 +117,7 @@ func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
 		accounts.byName[hospital].isMember.Store(share.pool != nil)
 	}
 	client := &Client{Account: accounts.byName[hospital], memory: semaphore.NewWeighted(keyMemoryBytes)}
+	client.renewal.Store(newRenewalSignal())
 	accounts.RenewAllowance(client)
 	return client
 }
@@ -133,9 +134,13 @@ func (accounts *Accounts) RenewAllowance(client *Client) {
 		client.usedOperations.Store(math.MaxUint64)
 		return
 	}
+	client.round.Store(accounts.policy.Round)
 	unused := max(0, client.allowance.Load())
 	client.allowance.Add(int64(RoundCost) - unused)
 	client.usedOperations.Store(0)
+	if client.allowance.Load() > 0 {
+		client.renewal.Swap(newRenewalSignal()).notify()
+	}
 }
 
 // Client is the limiter of one key. What a workstation needs for a round is the key's own, so not even a colleague can
@@ -147,6 +152,20 @@ type Client struct {
 	memory    *semaphore.Weighted
 	// usedOperations has a bit for each operation that the key has used in this round.
 	usedOperations atomic.Uint64
+	// round is that of the allowance.
+	round   atomic.Uint64
+	renewal atomic.Pointer[renewalSignal]
+}
+
+// renewalSignal is a context that ends once a renewal has left a key with an allowance.
+type renewalSignal struct {
+	context.Context
+	notify context.CancelFunc
+}
+
+func newRenewalSignal() *renewalSignal {
+	ctx, notify := context.WithCancel(context.Background())
+	return &renewalSignal{ctx, notify}
 }
 
 // PriceFrame returns the cost of the bytes of an upload or a response. A workstation needs one model, one roster and
@@ -163,11 +182,31 @@ func (client *Client) PriceFrame(operation protocol.Operation, headerBytes, body
 // WaitAndCharge charges cost to the key's allowance or, if that is spent, to the account once it is out of debt.
 // charge takes further costs of the same request from the same source.
 func (client *Client) WaitAndCharge(ctx context.Context, cost time.Duration) (charge func(time.Duration), err error) {
+	renewal := client.renewal.Load()
 	if client.allowance.Load() <= 0 {
-		return client.Account.work.Charge, client.Account.work.WaitAndCharge(ctx, cost)
+		// The first request for a round can precede its start, and must then not stay behind those of colleagues.
+		waitContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(renewal.Context, cancel)()
+		err := client.Account.work.WaitAndCharge(waitContext, cost)
+		if err == nil || ctx.Err() != nil {
+			return client.Account.work.Charge, err
+		}
 	}
 	client.allowance.Add(-int64(cost))
 	return func(cost time.Duration) { client.allowance.Add(-int64(cost)) }, nil
+}
+
+// WaitAndChargeForRound is WaitAndCharge for a request that names round, or 0. One about an ended round scans the log,
+// so it uses only an almost unspent allowance, and leaves the rest to the key's requests for the current round.
+func (client *Client) WaitAndChargeForRound(
+	ctx context.Context, round uint64, cost time.Duration,
+) (charge func(time.Duration), err error) {
+	const reservedAllowance = RoundCost * 3 / 4
+	if round != 0 && round < client.round.Load() && client.allowance.Load() < int64(reservedAllowance) {
+		return client.Account.work.Charge, client.Account.work.WaitAndCharge(ctx, cost)
+	}
+	return client.WaitAndCharge(ctx, cost)
 }
 
 // Charge takes the cost of finished work from the key's allowance or, if that is spent, from the account.

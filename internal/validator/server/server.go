@@ -167,7 +167,7 @@ func (client *client) serveRequest(ctx context.Context) error {
 	}
 	exchange := client.startExchange(ctx, request.Operation)
 	client.exchange = exchange
-	exchange.charge, err = client.connection.Limiter.WaitAndCharge(ctx, cost)
+	exchange.charge, err = client.connection.Limiter.WaitAndChargeForRound(ctx, request.Round, cost)
 	if err != nil {
 		return err
 	}
