@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport"
-	"tavora.example/fedledger/internal/transport/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"
 )
 
