@@ -1,6 +1,6 @@
 # Runs of protocol 4 on one machine
 
-The machine had 32 cores, and small tests ran beside each run. Each result is the first. "Checked" means that the runner and the outside checker passed.
+The machine had 32 cores. Unless noted, small tests ran beside each run. Each result is the first. "Checked" means that the runner and the outside checker passed.
 
 ## The fault run
 
@@ -35,10 +35,49 @@ All are checked.
 
 The longest close of `close-bound` took 22.3 s. The bound for that size is 98 s at 1 Gbit/s; the run had no link limit. No larger model was tried.
 
+## Scenarios of the final code
+
+These ran unchanged, one at a time, at 10994d2. Short runs of `replayed-check-ins` overlapped `garbage` and `mixed-links`.
+
+| Scenario | Worst `round_s` | Result |
+|---|---|---|
+| `smoke` | 0.5 | Checked |
+| `too-few-survivors` | 7.0 | Checked |
+| `members` | 2.2 | Checked |
+| `replayed-check-ins` | 3.1 | **118 missed credits**, [since fixed](bug-replays-spend-the-allowance.md) |
+| `full-count` | 7.9 | Checked |
+| `two-giants` | 6.4 | Checked |
+| `byzantine` | 22.8 | Checked |
+| `crashes` | 18.6 | Checked |
+| `skewed` | 6.6 | Checked |
+| `garbage` | 14.0 | Checked |
+| `mixed-links` | 21.1 | Checked |
+| `full-size` | 35.6 | Checked, with 13 GB of memory left |
+
+These smaller copies ran at 821ec96, beside a sweep of the simulator and, for most, `make test`:
+
+| Scenario | Reduced to | Worst `round_s` | Result |
+|---|---|---|---|
+| `standby-liars` | 50,000 parameters | 49.7 | Checked |
+| `standby-silent` | The same | 73.4 | **6 uploads were late** |
+| `standby-skewed-liars` | The same | 38.0 | Checked |
+| `standby-skewed-silent` | The same | 56.6 | Checked |
+| `stragglers` | The same | 10.0 | Checked |
+| `weak-hospitals` | The same | 20.8 | Checked |
+| `ten-times` | 10,000 parameters, 7,200 workstations | 21.1 | Checked |
+| `six-hundred` | 10,000 parameters, 150 hospitals | 20.5 | Checked |
+| `six-hundred-faulty` | The same, with only their faults | 31.6 | Checked |
+
+A smaller model alone did not suffice at 28c147f, on a loaded machine. With 600 hospitals, a member did not become ready.
+With 24,000 workstations, the runner gave up on round 1 after 2 minutes, at 4,259 credits and view 257. Both took about 100 GB.
+
 ## Combinations of the simulator's flags
 
 `tools/sweep.sh` has few combinations. All 28, with 4 to 7 validators, gave 2 failures in 5,040 schedules at 40afe5a, and 4 in 6,720 at 8bd631e.
 Three were [reordered heartbeats](bug-reordered-heartbeats-discard-check-ins.md), and three were errors of the checker. Each needed `--links` with another flag.
+
+With 4 and 7 validators, 20,160 schedules at a130285 gave two failures: a [prolonged grace period](bug-restart-loops-prolong-the-grace-period.md)
+and an [error of the checker](bug-simulator-store-bound-omitted-abandoned-blocks.md). Another 20,188 at 821ec96, from seed 9200001, gave none.
 
 ## Cost
 
@@ -49,3 +88,4 @@ The worst `round_s` of `full-count`, as the median and range of three alternatin
 | 68e5690 | 7.3 (7.3 to 8.6) | 6.8 (6.8 to 7.1) |
 | 40afe5a | 7.57 (7.31 to 7.79) | 7.33 (7.08 to 7.86) |
 | 4506ed5 | 8.05 (7.82 to 8.11) | 7.63 (7.29 to 7.95) |
+| 10994d2 | 7.71 (7.66 to 7.77) | 7.21 (7.14 to 8.70) |
