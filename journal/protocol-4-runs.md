@@ -15,6 +15,9 @@ The machine had 32 cores. Unless noted, small tests ran beside each run. Each re
   Nearly all came from the workstations' machines, and EOF is also the normal end of a probe. With 20 validators on 8 cores, the delay was 1.1 s. The cause of the 40 s remains unknown.
 - 183 workstations of four hospitals got no receipt; the outside checker counts 299. Both checkers excuse them, because the runners had recorded outages of their validators.
 
+**The same at 9ec70e1.** All 6 rounds published, with 13,949 credits, and `promisecheck` kept 26 promises. The first commit came 4.4 s after the split.
+The outside checker passes once the scenario lists the one-way partition, and excuses 113 workstations behind faulty or killed validators.
+
 **10 validators (40afe5a).** All 6 rounds published, and `promisecheck` reported a block that one half executed 4.9 s into the split.
 The split began 150 ms after a commit, and that half executed the block within 0.3 s of a change of leader. The other half accepted it after the split, and the logs agree.
 The logs suggest that a late vote completed those that had crossed before the split. The checker [wrongly assumed](bug-promisecheck-rejected-late-votes.md) that this takes at most 2 s.
@@ -33,7 +36,7 @@ All are checked.
 | `skewed` | 6.8 |
 | `too-few-survivors` | 7.2 |
 
-The longest close of `close-bound` took 22.3 s. The bound for that size is 98 s at 1 Gbit/s; the run had no link limit. No larger model was tried.
+The longest close of `close-bound` took 22.3 s. The bound for that size is 98 s at 1 Gbit/s; the run had no link limit.
 
 ## Scenarios of the final code
 
@@ -53,6 +56,8 @@ These ran unchanged, one at a time, at 10994d2. Short runs of `replayed-check-in
 | `garbage` | 14.0 | Checked |
 | `mixed-links` | 21.1 | Checked |
 | `full-size` | 35.6 | Checked, with 13 GB of memory left |
+
+`close-bound` with 1,000,000 parameters is checked at 9ec70e1, with 31 GB of memory left. Its longest close took 31.5 s without a link limit, and the bound for that size is 104 s at 1 Gbit/s.
 
 These smaller copies ran at 821ec96, beside a sweep of the simulator and, for most, `make test`:
 
