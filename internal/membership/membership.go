@@ -30,6 +30,9 @@ type Hospital struct {
 	Standby Standby `json:"standby,omitzero"`
 	// IsMember is set for a hospital without a validator. Key is then that of its gateway, and ShareKey is zero.
 	IsMember bool `json:"member,omitempty"`
+	// LinkMbitPerSecond is the link rate that the founders or a quorum have approved, or 0 for the default. A hospital
+	// cannot set it alone, because a low rate lets its gateway hold each phase longer.
+	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitempty"`
 }
 
 // Workstation is one enrollment. Its ID is its index in Membership.Workstations. ID, name and hospital never change.

@@ -112,7 +112,7 @@ func (membership *Membership) ValidateRecords() error {
 }
 
 func (hospital *Hospital) validateRecord(enrolledCount int) error {
-	if err := ValidateAddress(hospital.Address); err != nil {
+	if err := cmp.Or(ValidateAddress(hospital.Address), ValidateLinkRate(hospital.LinkMbitPerSecond)); err != nil {
 		return err
 	}
 	if enrolledCount > hospital.Quota || hospital.Quota > MaxWorkstations {
