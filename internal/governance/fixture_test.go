@@ -70,7 +70,7 @@ func newProposeAction(change Change) Action {
 // newTestLedger gives hospital INDEX the one workstation "workstation-INDEX".
 func newTestLedger(t failer, hospitalCount int) *testLedger {
 	manifest, _ := model.NewFlatModel(2)
-	members := &membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
+	members := &membership.Membership{Study: membership.NewStudy(manifest)}
 	for index := range hospitalCount {
 		addition, name := newAddition(formatHospital(index)), fmt.Sprint("workstation-", index)
 		members.Hospitals = append(members.Hospitals, addition.getHospital())

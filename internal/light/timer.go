@@ -77,9 +77,9 @@ func (timer *timer) isStarted() bool { return !timer.start.IsZero() }
 
 func (timer *timer) getTimeout() time.Duration {
 	if timer.phase == protocol.PhaseCheckIn {
-		return time.Duration(timer.context.Membership.Settings.CheckInTimeout)
+		return time.Duration(timer.context.Study.Settings.CheckInTimeout)
 	}
-	return time.Duration(timer.context.Membership.Settings.SubmitTimeout)
+	return time.Duration(timer.context.Study.Settings.SubmitTimeout)
 }
 
 // GetWindow implements gateway.Timer. Before the validators' timers start, it assumes that they start now.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -55,17 +54,10 @@ type Auditor struct {
 
 // Membership is the consortium as of one round. Hospitals lists the members last.
 type Membership struct {
-	Hospitals    []Hospital     `json:"hospitals"`
-	Workstations []Workstation  `json:"workstations"`
-	Auditors     []Auditor      `json:"auditors"`
-	Settings     Settings       `json:"settings"`
-	Manifest     model.Manifest `json:"manifest"`
-	// IsPaused makes validators refuse check-ins.
-	IsPaused bool `json:"paused,omitempty"`
-	// PinnedModels holds the digests of the models that validators keep whatever their age.
-	PinnedModels []wire.Digest `json:"pinned_models,omitempty"`
-	// Configuration reaches every trainer.
-	Configuration Configuration `json:"configuration,omitempty"`
+	Hospitals    []Hospital    `json:"hospitals"`
+	Workstations []Workstation `json:"workstations"`
+	Auditors     []Auditor     `json:"auditors"`
+	Study
 }
 
 // IsLogOnlyAuditor reports whether key is that of an auditor that may not read the models and the aggregates.

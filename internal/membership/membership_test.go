@@ -38,7 +38,7 @@ func TestDefaultSettingsAreValidForEachSize(t *testing.T) {
 }
 
 func TestLargestHospitalsCannotForceAnAbort(t *testing.T) {
-	members := membership.Membership{Settings: membership.GetDefaultSettings()}
+	members := membership.Membership{Study: membership.Study{Settings: membership.GetDefaultSettings()}}
 	for name, count := range map[string]int{"a": 4, "b": 900, "c": 4, "d": 5} {
 		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: name})
 		for range count {

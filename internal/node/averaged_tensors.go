@@ -12,7 +12,7 @@ func (session *Session) prepareArtifactReply() (sendArtifact func(data []byte)) 
 	request := session.pending
 	reply := session.newReply()
 	session.expectArtifact(*request.Digest)
-	if !request.HasKeptTensors || *request.Digest != node.state.Snapshot.Model {
+	if !request.HasKeptTensors || *request.Digest != node.state.StudyState.Model {
 		return func(data []byte) { reply(&protocol.Response{Body: data}) }
 	}
 	manifest := node.state.Snapshot.Membership.Manifest

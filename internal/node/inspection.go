@@ -61,7 +61,7 @@ func (node *Node) Inspect() *Inspection {
 		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
 		Models:     state.Models,
 		NormLimit:  state.GetNormLimit(),
-		Evaluation: state.Snapshot.Evaluation,
+		Evaluation: state.StudyState.Evaluation,
 
 		GuiltyHospitals: slices.Clone(state.ListGuiltyHospitals()),
 		EndedRounds:     node.participations.ListParticipations(),

@@ -11,7 +11,7 @@ import (
 
 // storeManifest makes the current manifest an artifact, so that a retained model keeps its rules after a change.
 func (node *Node) storeManifest() {
-	encoding := wire.Encode(&node.state.Membership.Manifest)
+	encoding := wire.Encode(&node.state.Study.Manifest)
 	if digest := wire.HashBytes(encoding); !node.artifacts.Has(digest) {
 		node.artifacts.Write(digest, encoding, func() {})
 	}
@@ -49,7 +49,7 @@ func (session *Session) answerModelList() {
 		retained.NormLevels = nil // No client needs them, and they would be most of the response.
 		response.Models = append(response.Models, protocol.ListedModel{
 			RetainedModel: retained,
-			IsPinned:      slices.Contains(state.Membership.PinnedModels, retained.Digest),
+			IsPinned:      slices.Contains(state.Study.PinnedModels, retained.Digest),
 			IsStored:      session.node.isModelStored(retained),
 		})
 	}

@@ -29,7 +29,7 @@ func (reports *normReports) addLevels(
 		return
 	}
 	if reports.round != state.Domain.Round {
-		*reports = normReports{state.Domain.Round, &state.Membership.Manifest, map[uint32]model.NormReport{}}
+		*reports = normReports{state.Domain.Round, &state.Study.Manifest, map[uint32]model.NormReport{}}
 	}
 	// A workstation may have received the roster before this validator, which then cannot know its weight.
 	report := model.NormReport{Levels: levels, SampleCount: 1}
@@ -44,7 +44,7 @@ func (reports *normReports) addLevels(
 // expireLevels forgets the reports of an earlier round that is too old or that trained a model since replaced.
 func (reports *normReports) expireLevels(state *round.State) {
 	age := state.Domain.Round - reports.round
-	isModelReplaced := age > 0 && len(state.Snapshot.NormLevels) == 0
+	isModelReplaced := age > 0 && len(state.StudyState.NormLevels) == 0
 	if age > maxNormReportAge || isModelReplaced {
 		*reports = normReports{}
 	}

@@ -90,7 +90,7 @@ func (session *Session) answerGovernance() {
 	}
 	overview := state.Governance.GetOverview(hospital, session.pending.Proposal)
 	overview.Epoch = state.Domain.Epoch
-	overview.Model = state.Snapshot.Model
+	overview.Model = state.StudyState.Model
 	session.respond(&protocol.Response{Overview: overview})
 }
 

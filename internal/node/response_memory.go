@@ -40,7 +40,7 @@ func (session *Session) expectBulkResponse(sizeBytes int) {
 // copy. Another hospital still gets only two at a time, so that it cannot take most of the link's bandwidth.
 func (session *Session) expectArtifact(digest wire.Digest) {
 	node := session.node
-	if digest != node.state.Snapshot.Model {
+	if digest != node.state.StudyState.Model {
 		session.expectBulkResponse(node.state.MaxArtifactBytes)
 	} else if node.access.GetHospital(session.key) != node.access.GetHospital(node.self) {
 		session.expectBulkResponse(min(remoteDownloadBytes, node.state.MaxArtifactBytes))

@@ -213,11 +213,11 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() {
 		return false
 	}
-	isPausedRoundOver := state.Membership.IsPaused && manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
+	isPausedRoundOver := state.Study.IsPaused && manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
 	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
 		return len(state.CheckIns) > 0
 	}
-	now, settings := manager.Host.Now(), &state.Membership.Settings
+	now, settings := manager.Host.Now(), &state.Study.Settings
 	if roles.idleSince.IsZero() {
 		roles.idleSince = now
 	}

@@ -97,7 +97,7 @@ func (ring *shareKeyRing) isRotationDue(hospital string) bool {
 	if len(state.CheckIns) == 0 {
 		now = ring.Host.Now() // The agreed time does not advance.
 		lastActiveRound := state.Domain.Round - 1 - state.Snapshot.Governance.IdleRoundCount
-		checkInTimeout := time.Duration(state.Membership.Settings.CheckInTimeout)
+		checkInTimeout := time.Duration(state.Study.Settings.CheckInTimeout)
 		// The end of each paused round restarts the delay.
 		delay := min(ring.ShareKeyLifetime/idleRotationDivisor, maxPausedRoundAge/4)
 		if lastActiveRound < max(1, ring.firstKeyRound) || now.Sub(ring.openedAt) < max(checkInTimeout, delay) {

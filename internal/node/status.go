@@ -72,9 +72,9 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.MissingEntryCount = node.log.CountMissing()
 	status.MissingArtifactCount = node.countMissingArtifacts()
-	status.IsModelMissing = node.isInputMissing(state.Snapshot.Model)
-	status.IsOptimizerStateMissing = state.Snapshot.OptimizerState != wire.Digest{} &&
-		node.isInputMissing(state.Snapshot.OptimizerState)
+	status.IsModelMissing = node.isInputMissing(state.StudyState.Model)
+	status.IsOptimizerStateMissing = state.StudyState.OptimizerState != wire.Digest{} &&
+		node.isInputMissing(state.StudyState.OptimizerState)
 	status.IsShareKeyMissing = roles != nil && roles.custodian.ShareKey == nil
 	status.Rounds = node.recorder.ListRounds()
 	return status

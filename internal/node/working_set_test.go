@@ -16,7 +16,7 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 		Workstations: []membership.Workstation{{Hospital: "north", Key: identity.PublicKey{3}}},
 	}
 	context := &round.Context{
-		Membership: members, Directory: membership.NewDirectory(members),
+		Membership: members, Study: &members.Study, Directory: membership.NewDirectory(members),
 		Committee: &identity.Committee{Keys: []identity.PublicKey{hospital.Key}},
 	}
 	context.Layout.ParameterCount = 1000
@@ -41,7 +41,7 @@ func TestOnlyAValidatorReservesMemoryForOtherHospitals(t *testing.T) {
 		Workstations: []membership.Workstation{{Hospital: "north", Key: identity.PublicKey{3}}},
 	}
 	context := &round.Context{
-		Membership: members, Directory: membership.NewDirectory(members),
+		Membership: members, Study: &members.Study, Directory: membership.NewDirectory(members),
 		Committee: &identity.Committee{Keys: []identity.PublicKey{{1}}},
 	}
 	access := &Access{context: context, self: identity.PublicKey{2}}

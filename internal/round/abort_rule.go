@@ -28,7 +28,7 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			maxWeight = max(maxWeight, roster.GetMemberWeight(position).SampleCount)
 		}
 	}
-	maxCoverRatio := coverMargin * uint64(state.Membership.Settings.GetWeightCapRatio())
+	maxCoverRatio := coverMargin * uint64(state.Study.Settings.GetWeightCapRatio())
 	coverCount := roster.countOutsideLargestHospitals(func(position int) bool {
 		return isSurvivor[position] && maxCoverRatio*roster.GetMemberWeight(position).SampleCount >= maxWeight
 	})
@@ -38,7 +38,7 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			"with the most, expected at least %d",
 			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)
 	}
-	expected := state.Membership.Settings.GetMinNeighborHospitals(len(state.Committee.Keys))
+	expected := state.Study.Settings.GetMinNeighborHospitals(len(state.Committee.Keys))
 	if position, hospitalCount, isFound := roster.Graph.FindIsolated(isSurvivor, expected); isFound {
 		return fmt.Errorf("%s has neighbors that %s in %d other hospitals, expected at least %d",
 			state.Membership.Workstations[roster.Members[position].Workstation].Name, action, hospitalCount, expected)
@@ -57,7 +57,7 @@ func (context *Context) HasEnoughWorkstations() bool {
 	validatorCount := len(context.Committee.Keys)
 	counts := slices.Clone(context.Directory.GetEligibleCounts())
 	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
-	return len(counts) > context.Membership.Settings.GetMinNeighborHospitals(validatorCount) &&
+	return len(counts) > context.Study.Settings.GetMinNeighborHospitals(validatorCount) &&
 		membership.SumWithoutLargest(counts, identity.GetFaultLimit(validatorCount)) >=
 			context.Directory.ComputeMinSurvivorCount()
 }

@@ -16,7 +16,7 @@ import (
 // newSizedFixture returns round 1 of hospitals with enrolledCounts workstations, under the default settings.
 func newSizedFixture(enrolledCounts []int) *fixture {
 	manifest, _ := model.NewFlatModel(1)
-	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
+	members := membership.Membership{Study: membership.NewStudy(manifest)}
 	for hospital, count := range enrolledCounts {
 		name := fmt.Sprint("hospital-", hospital)
 		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: name, Quota: count})

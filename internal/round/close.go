@@ -104,14 +104,16 @@ func (state *State) countResultVote(author identity.ValidatorIndex, result proto
 
 func (state *State) abortRound(reason error) {
 	state.endRound(auditlog.RoundResult{
-		Outcome: auditlog.OutcomeAborted, AbortReason: canonical.FormatError(reason), ModelDigest: state.Snapshot.Model,
+		Outcome: auditlog.OutcomeAborted, AbortReason: canonical.FormatError(reason),
+		ModelDigest: state.StudyState.Model,
 	})
 }
 
 // failRound ends a round that cannot finish. Its credits stand and the model is unchanged.
 func (state *State) failRound(reason error) {
 	state.endRound(auditlog.RoundResult{
-		Outcome: auditlog.OutcomeFailed, AbortReason: canonical.FormatError(reason), ModelDigest: state.Snapshot.Model,
+		Outcome: auditlog.OutcomeFailed, AbortReason: canonical.FormatError(reason),
+		ModelDigest: state.StudyState.Model,
 	})
 }
 

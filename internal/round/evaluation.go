@@ -102,7 +102,7 @@ func (state *State) carryEvaluation(next *Snapshot, models []protocol.RetainedMo
 	for index := range models {
 		if state.evaluation.IsBestModel(models[index]) {
 			models[index].IsBest = true
-		} else if state.Snapshot.Evaluation.IsBestModel(models[index]) {
+		} else if state.StudyState.Evaluation.IsBestModel(models[index]) {
 			models[index].IsBest = false
 		}
 	}

@@ -170,7 +170,7 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 		Height:     block.Height,
 		Anchor:     block.Anchor,
 		Certifier:  *state.Committee,
-		Model:      state.Result.ModelDigest,
+		StudyState: StudyState{Model: state.Result.ModelDigest},
 		UnixMillis: state.UnixMillis,
 	}
 	if !state.Snapshot.IsProtocol3() {

@@ -26,8 +26,11 @@ type HospitalView struct {
 // NewHospitalView returns the view of hospital after its first event.
 func NewHospitalView(opening *protocol.Opening, hospital identity.HospitalIndex, enrollment *Enrollment) *HospitalView {
 	members := &membership.Membership{
-		Hospitals: opening.Hospitals, Auditors: enrollment.Auditors, Settings: opening.Settings,
-		Manifest: opening.Manifest, IsPaused: opening.IsPaused, Configuration: opening.Configuration,
+		Hospitals: opening.Hospitals, Auditors: enrollment.Auditors,
+		Study: membership.Study{
+			Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused,
+			Configuration: opening.Configuration,
+		},
 	}
 	if count := len(enrollment.IDs); count > 0 {
 		members.Workstations = make([]membership.Workstation, enrollment.IDs[count-1]+1)
@@ -37,7 +40,7 @@ func NewHospitalView(opening *protocol.Opening, hospital identity.HospitalIndex,
 	}
 	return &HospitalView{
 		Context: &Context{
-			Domain: opening.Domain, Committee: opening.GetCommittee(), Membership: members,
+			Domain: opening.Domain, Committee: opening.GetCommittee(), Membership: members, Study: &members.Study,
 			Directory: membership.NewDirectory(members), Layout: opening.GetLayout(), Scheme: opening.GetScheme(),
 			MaxArtifactBytes: enrollment.MaxArtifactBytes,
 		},

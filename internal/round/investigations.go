@@ -21,7 +21,7 @@ func (state *State) isAfterFailure() bool {
 func (state *State) findTrigger(result *protocol.Result) string {
 	policy := investigation.Policy{
 		Budget: state.GetClosure().Budget, IsAfterFailure: state.isAfterFailure(),
-		Interval: uint64(state.Membership.Settings.GetInvestigationInterval()),
+		Interval: uint64(state.Study.Settings.GetInvestigationInterval()),
 	}
 	return policy.FindTrigger(&state.Roster.Roster, result)
 }
@@ -30,7 +30,7 @@ func (state *State) findTrigger(result *protocol.Result) string {
 func (state *State) startInvestigation(trigger string) {
 	roster := state.Roster
 	subject := &investigation.Subject{
-		Roster: roster.Roster, Model: state.Snapshot.Model, Layout: state.Layout,
+		Roster: roster.Roster, Model: state.StudyState.Model, Layout: state.Layout,
 		Layer: auditlog.SelectLayer(state.Result.Seed),
 	}
 	for index := range state.Committee.Keys {

@@ -27,8 +27,8 @@ func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
 	}
 	current := models[len(models)-1]
 	next.NormLevels = state.computeNextNormLevels()
-	next.OptimizerState = state.Snapshot.OptimizerState
-	algorithm := state.Membership.Settings.GetOptimizer().Algorithm
+	next.OptimizerState = state.StudyState.OptimizerState
+	algorithm := state.Study.Settings.GetOptimizer().Algorithm
 	if replacement != nil || state.Result.IsModelApplied {
 		next.NormLevels = current.NormLevels
 		next.OptimizerState = current.OptimizerState
@@ -45,7 +45,7 @@ func (state *State) listModelsWithResult() []protocol.RetainedModel {
 	result := state.Result
 	models := slices.Clone(state.Models)
 	// A step can be too small to change the digest. It still counts, and changes the optimizer's state.
-	if result.ModelDigest != state.Snapshot.Model || result.IsModelApplied && !state.Snapshot.IsProtocol3() {
+	if result.ModelDigest != state.StudyState.Model || result.IsModelApplied && !state.Snapshot.IsProtocol3() {
 		trained := newRetainedModel(state.Domain.Round, result.ModelDigest, state.Membership, state.UnixMillis)
 		trained.IsTrained = true
 		models = append(models, trained)
@@ -54,9 +54,9 @@ func (state *State) listModelsWithResult() []protocol.RetainedModel {
 		last := &models[len(models)-1]
 		last.AppliedRoundCount = state.getCurrentModel().AppliedRoundCount + 1
 		last.NormLevels = state.computeNextNormLevels()
-		last.Optimizer = state.Membership.Settings.GetOptimizer()
+		last.Optimizer = state.Study.Settings.GetOptimizer()
 		last.OptimizerState = result.OptimizerStateDigest
-		stateSizeBytes := last.Optimizer.GetStateSize(state.Membership.Manifest.CountParameters())
+		stateSizeBytes := last.Optimizer.GetStateSize(state.Study.Manifest.CountParameters())
 		last.MaxSizeBytes = max(last.MaxSizeBytes, stateSizeBytes)
 	}
 	return models

@@ -49,5 +49,5 @@ func (context *Context) NewLayerBatch(roster *Roster, commitment *protocol.Batch
 
 // GetEvidenceTime returns what a timeout for a countersignature adds for its evidence.
 func (context *Context) GetEvidenceTime() time.Duration {
-	return context.Membership.Settings.GetEvidenceTime(context.Layout.ParameterCount)
+	return context.Study.Settings.GetEvidenceTime(context.Layout.ParameterCount)
 }

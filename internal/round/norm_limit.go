@@ -10,7 +10,7 @@ import (
 
 // GetEncoding returns the encoding of the round's updates. The roster must be sealed.
 func (state *State) GetEncoding() model.Encoding {
-	encoding := state.Membership.Settings.GetEncoding(state.Snapshot.NormLevels, len(state.Roster.Members))
+	encoding := state.Study.Settings.GetEncoding(state.StudyState.NormLevels, len(state.Roster.Members))
 	encoding.ScaleLimit = state.Roster.ScaleLimit
 	encoding.HasExactCoverage = state.Snapshot.IsProtocol3()
 	encoding.Round = state.Domain.Round
@@ -19,8 +19,8 @@ func (state *State) GetEncoding() model.Encoding {
 
 // GetNormLimit returns the largest limit of any tensor, or 0 while the limits follow the model's values.
 func (context *Context) GetNormLimit() float64 {
-	members := context.Membership
-	return members.Manifest.GetMaxNormLimit(members.Settings.GetEncoding(context.Snapshot.NormLevels, 0))
+	study := context.Study
+	return study.Manifest.GetMaxNormLimit(study.Settings.GetEncoding(context.StudyState.NormLevels, 0))
 }
 
 // recordNormLevels keeps the levels in the first dropout notice of each author.
@@ -32,15 +32,15 @@ func (state *State) recordNormLevels(payload *protocol.Payload) {
 
 // computeNextNormLevels returns Snapshot.NormLevels for the round that follows, unless the model is replaced.
 func (state *State) computeNextNormLevels() model.NormLevels {
-	current := state.Snapshot.NormLevels
+	current := state.StudyState.NormLevels
 	switch {
-	case state.Membership.Settings.NormLimit != 0:
+	case state.Study.Settings.NormLimit != 0:
 		return nil
 	case !state.Result.IsModelApplied:
 		return current
 	}
 	reports := slices.Collect(maps.Values(state.normLevels))
-	return AdaptNormLevels(&state.Membership.Manifest, current, reports, state.Committee.GetThreshold())
+	return AdaptNormLevels(&state.Study.Manifest, current, reports, state.Committee.GetThreshold())
 }
 
 // AdaptNormLevels returns the levels that follow current, given the hospitals' reports and threshold = f+1.

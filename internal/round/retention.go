@@ -31,7 +31,7 @@ func newRetainedModel(
 // retainArtifacts sets the retained rounds and models of next, which already has the decisions of the ended round.
 func (state *State) retainArtifacts(next *Snapshot, models []protocol.RetainedModel) {
 	result := state.Result
-	next.Published = slices.Clone(state.Snapshot.Published)
+	next.Published = slices.Clone(state.StudyState.Published)
 	if result.Outcome == auditlog.OutcomePublished {
 		sizeBytes := getMaxArtifactBytes(state.Membership)
 		published := PublishedRound{state.Domain.Round, result.AggregateDigest, result.ModelDigest, sizeBytes}
@@ -113,11 +113,11 @@ func (snapshot *Snapshot) ListModels() []protocol.RetainedModel {
 // ListArtifacts returns the digests of the models, optimizer states, aggregates and manifests that a validator keeps,
 // most urgent first. A digest may occur more than once.
 func (state *State) ListArtifacts() []wire.Digest {
-	digests := []wire.Digest{state.Snapshot.Model}
-	if state.Snapshot.OptimizerState != (wire.Digest{}) {
-		digests = append(digests, state.Snapshot.OptimizerState)
+	digests := []wire.Digest{state.StudyState.Model}
+	if state.StudyState.OptimizerState != (wire.Digest{}) {
+		digests = append(digests, state.StudyState.OptimizerState)
 	}
-	for _, published := range slices.Backward(state.Snapshot.Published) {
+	for _, published := range slices.Backward(state.StudyState.Published) {
 		digests = append(digests, published.Aggregate, published.Model)
 	}
 	var laterManifest wire.Digest

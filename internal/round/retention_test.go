@@ -25,15 +25,19 @@ func deriveModel(round uint64) wire.Digest { return wire.Domain{Round: round}.Ha
 
 func newRetentionLedger() *retentionLedger {
 	manifest, _ := model.NewFlatModel(5000)
-	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
+	members := membership.Membership{Study: membership.NewStudy(manifest)}
 	ledger := &retentionLedger{}
-	ledger.openRound(&Snapshot{Domain: wire.Domain{Round: 1}, Membership: members, Model: deriveModel(0)})
+	ledger.openRound(&Snapshot{
+		Domain: wire.Domain{Round: 1}, Membership: members,
+		StudyState: StudyState{Model: deriveModel(0)},
+	})
 	return ledger
 }
 
 func (ledger *retentionLedger) openRound(snapshot *Snapshot) {
 	ledger.State = &State{Context: &Context{
 		Snapshot: snapshot, Domain: snapshot.Domain, Membership: &snapshot.Membership, Models: snapshot.ListModels(),
+		Study: &snapshot.Membership.Study, StudyState: &snapshot.StudyState,
 	}}
 }
 

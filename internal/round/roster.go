@@ -82,7 +82,7 @@ func (state *State) sealRoster() {
 	roster.GuiltyHospitals = state.ListGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)
-	roster.Graph = roster.NewGraph(digest, state.Snapshot.Model)
+	roster.Graph = roster.NewGraph(digest, state.StudyState.Model)
 	if err := state.checkUnmaskingIsSafe(roster, slices.Repeat([]bool{true}, len(roster.Members)),
 		"checked in"); err != nil {
 		state.abortRound(err)

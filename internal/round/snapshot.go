@@ -7,8 +7,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/wire"
@@ -36,22 +34,13 @@ type Snapshot struct {
 	// when an epoch starts.
 	Certifier  identity.Committee
 	Membership membership.Membership
-	Model      wire.Digest
+	StudyState
 	// UnixMillis is the latest agreed time.
 	UnixMillis int64
-	// Published lists the published rounds that are still retained, oldest first.
-	Published  []PublishedRound
 	Governance governance.State
 	// Departed lists the validators of Certifier that are not in Membership. The epoch's proof may need their
 	// signatures.
 	Departed []auditlog.EpochValidator
-	// Models is read through ListModels.
-	Models []protocol.RetainedModel `cbor:",omitempty"`
-	// NormLevels sets the adaptive limits. It is empty until hospitals have reported on Model or its predecessors.
-	NormLevels model.NormLevels `cbor:",omitempty"`
-	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
-	OptimizerState wire.Digest                `cbor:",omitzero"`
-	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
 	// Investigation is nil unless the previous round is investigated.
 	Investigation *investigation.Subject `cbor:",omitempty"`
 	// IsAfterFailure is set from a failed round or investigation until the next published round.
@@ -60,15 +49,6 @@ type Snapshot struct {
 	HasDeferredDeparture bool `cbor:",omitempty"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.
 	FirstProtocol4Round uint64 `cbor:",omitempty"`
-}
-
-// PublishedRound names the artifacts of one round.
-type PublishedRound struct {
-	Round     uint64
-	Aggregate wire.Digest
-	Model     wire.Digest
-	// MaxSizeBytes bounds both artifacts, whose manifest may since have been replaced.
-	MaxSizeBytes int
 }
 
 // NewGenesisSnapshot returns the state before round 1, and the one entry of its log.
@@ -83,7 +63,7 @@ func NewGenesisSnapshot(genesis *membership.Genesis) (snapshot *Snapshot, entry 
 		Domain:     committee.GetDomain(1),
 		Certifier:  *committee,
 		Membership: genesis.Membership,
-		Model:      genesis.Model,
+		StudyState: StudyState{Model: genesis.Model},
 		UnixMillis: genesis.FoundedUnixMillis,
 	}
 	entry = auditlog.FormatEntry(auditlog.Genesis{

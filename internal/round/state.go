@@ -28,10 +28,13 @@ type Context struct {
 	Domain        wire.Domain
 	Committee     *identity.Committee
 	Membership    *membership.Membership
-	Directory     *membership.Directory
-	Layout        dispersal.Layout
-	Scheme        escrow.Scheme
-	OpeningBytes  []byte
+	// Study and StudyState are those of the study that the round trains.
+	Study        *membership.Study
+	StudyState   *StudyState
+	Directory    *membership.Directory
+	Layout       dispersal.Layout
+	Scheme       escrow.Scheme
+	OpeningBytes []byte
 	// MaxArtifactBytes bounds the size of each of ListArtifacts.
 	MaxArtifactBytes int
 	// Models is the result of Snapshot.ListModels.
@@ -128,6 +131,8 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 			Domain:           snapshot.Domain,
 			Committee:        opening.GetCommittee(),
 			Membership:       members,
+			Study:            &members.Study,
+			StudyState:       &snapshot.StudyState,
 			Directory:        membership.NewDirectory(members),
 			Layout:           opening.GetLayout(),
 			Scheme:           opening.GetScheme(),

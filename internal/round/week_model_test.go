@@ -67,7 +67,7 @@ func newWeek(scenario weekScenario, seed uint64) *week {
 	manifest, _ := model.NewFlatModel(5)
 	genesis := &membership.Genesis{}
 	members := &genesis.Membership
-	*members = membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
+	*members = membership.Membership{Study: membership.NewStudy(manifest)}
 	members.Settings.MinSurvivorFraction = scenario.minSurvivorFraction
 	for hospital := range weekHospitalCount {
 		name := fmt.Sprint("hospital-", hospital)

@@ -43,7 +43,7 @@ func (roster *Roster) sumWeights(isSelected []bool) model.Weight {
 // survivors reaches outside any f hospitals. That many honest members reach it, so inflated claims cannot raise it.
 func (roster *Roster) assignWeights(context *Context) {
 	minSurvivorCount := context.Directory.ComputeMinSurvivorCount()
-	weightCapRatio := context.Membership.Settings.GetWeightCapRatio()
+	weightCapRatio := context.Study.Settings.GetWeightCapRatio()
 	reference := sort.Search(membership.MaxSampleCount, func(sampleCount int) bool {
 		return roster.countOutsideLargestHospitals(func(position int) bool {
 			return int(roster.CheckIns[position].SampleCount) > sampleCount

@@ -22,7 +22,7 @@ func TestWeightsOfASmallConsortium(t *testing.T) {
 		{[][]uint32{{65_536}, {65_536}, {65_536}, {1}}, []uint64{65_536, 65_536, 65_536, 1}, 65_536},
 	} {
 		state := newSizedFixture(repeatValue(1, 4))
-		state.Membership.Settings.WeightCapRatio = test.weightCapRatio
+		state.Study.Settings.WeightCapRatio = test.weightCapRatio
 		state.sealRoster(test.sampleCounts)
 		var total uint64
 		for position, expected := range test.expected {

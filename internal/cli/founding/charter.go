@@ -34,8 +34,10 @@ type Terms struct {
 // except that members follow the hospitals with a validator.
 func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error) {
 	members := membership.Membership{
-		Auditors: terms.Auditors, Settings: terms.Settings, Manifest: *terms.Manifest,
-		Configuration: terms.Configuration,
+		Auditors: terms.Auditors,
+		Study: membership.Study{
+			Settings: terms.Settings, Manifest: *terms.Manifest, Configuration: terms.Configuration,
+		},
 	}
 	var memberHospitals []membership.Hospital
 	for _, request := range requests {

@@ -69,20 +69,20 @@ func (files *serviceFiles) listRequiredBlobs(state *round.State) (names []string
 	for _, digest := range state.ListArtifacts() {
 		expiryRanks[digest] = 0
 	}
-	published := state.Snapshot.Published
+	published := state.StudyState.Published
 	for index, result := range published {
 		expiryRanks[result.Model] = index
 		expiryRanks[result.Aggregate] = index
 	}
 	// A starting validator writes the current manifest, and the first model while that is the current one.
-	delete(expiryRanks, wire.HashBytes(wire.Encode(&state.Membership.Manifest)))
-	if state.Snapshot.Model == files.genesis.Model && files.plaintexts[initialModelFileName] != nil {
+	delete(expiryRanks, wire.HashBytes(wire.Encode(&state.Study.Manifest)))
+	if state.StudyState.Model == files.genesis.Model && files.plaintexts[initialModelFileName] != nil {
 		delete(expiryRanks, files.genesis.Model)
 	}
 	if state.Committee.FindIndex(files.key) < 0 {
 		// No peer serves a removed validator, so it may lack the results of its last round for good.
-		delete(expiryRanks, state.Snapshot.Model)
-		delete(expiryRanks, state.Snapshot.OptimizerState)
+		delete(expiryRanks, state.StudyState.Model)
+		delete(expiryRanks, state.StudyState.OptimizerState)
 		if len(published) > 0 {
 			delete(expiryRanks, published[len(published)-1].Aggregate)
 		}

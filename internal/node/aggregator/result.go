@@ -37,8 +37,8 @@ func (aggregator *Aggregator) publish() {
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.model = inputArtifact{}
 	aggregator.optimizerState = inputArtifact{}
-	optimizer := aggregator.State.Membership.Settings.GetOptimizer()
-	manifest := &aggregator.State.Membership.Manifest
+	optimizer := aggregator.State.Study.Settings.GetOptimizer()
+	manifest := &aggregator.State.Study.Manifest
 	encoding := aggregator.State.GetEncoding()
 	closure := aggregator.closure
 	var result protocol.Result

@@ -140,7 +140,7 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 	now := aggregator.Host.Now()
 	isIdle := now.Sub(summer.lastBatchAt) >= aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
 	// The recipients' links may be slower than the own one.
-	lead := max(time.Duration(state.Membership.Settings.GracePeriod), aggregator.computeDispersalTime())
+	lead := max(time.Duration(state.Study.Settings.GracePeriod), aggregator.computeDispersalTime())
 	if !isIdle || deadline.Sub(now) > lead || aggregator.hasSentSum() || summer.sentCount >= maxEarlyCount-1 {
 		return
 	}

@@ -30,14 +30,14 @@ func (account Account) GetSlotLimit(context *round.Context) int {
 	if account.Phase == protocol.PhaseCheckIn || account.IsRemote {
 		return account.GetBudget(context)
 	}
-	minLimit := min(context.Membership.Settings.OwnBatchLimit, membership.GetDefaultSettings().OwnBatchLimit)
+	minLimit := min(context.Study.Settings.OwnBatchLimit, membership.GetDefaultSettings().OwnBatchLimit)
 	quota := context.Membership.Hospitals[account.Gateway.GetHospital()].Quota
 	return max(account.GetBudget(context), minLimit, 1+quota/membership.MaxBatchSize)
 }
 
 // GetBudget returns the account's share of the deliveries for which a validator's link and disk are sized.
 func (account Account) GetBudget(context *round.Context) int {
-	settings := &context.Membership.Settings
+	settings := &context.Study.Settings
 	switch {
 	case context.Committee.IsLightGateway(account.Gateway) && account.IsRemote:
 		return 0 // The close bound counts one chain for each light gateway.

@@ -21,7 +21,8 @@ func TestMembersReduceTheStoredBatchesButNotTheSlots(t *testing.T) {
 		}
 		context := &round.Context{
 			Committee:  &identity.Committee{Keys: make([]identity.PublicKey, validatorCount)},
-			Membership: &membership.Membership{Hospitals: hospitals, Settings: membership.GetDefaultSettings()},
+			Membership: &membership.Membership{Hospitals: hospitals},
+			Study:      &membership.Study{Settings: membership.GetDefaultSettings()},
 		}
 		gateway := identity.HospitalIndex(validatorCount).GetGateway()
 		usage := custody.Account{Phase: protocol.PhaseSubmit, Gateway: gateway}.NewUsage(context)

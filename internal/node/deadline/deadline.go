@@ -94,7 +94,7 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	if !timer.startedAt.IsZero() {
 		return timer.startedAt.Add(-timer.peerLead), timer.deadline.Add(-timer.peerLead)
 	}
-	now, settings := timer.host.Now(), &timer.state.Membership.Settings
+	now, settings := timer.host.Now(), &timer.state.Study.Settings
 	if timer.phase == protocol.PhaseCheckIn {
 		return now, now.Add(time.Duration(settings.CheckInTimeout))
 	}
@@ -219,6 +219,6 @@ func (timer *Timer) moveWindow(offset time.Duration) {
 }
 
 func (timer *Timer) canEndEarly() bool {
-	isUnaligned := timer.phase == protocol.PhaseSubmit && timer.state.Membership.Settings.RoundPeriod == 0
+	isUnaligned := timer.phase == protocol.PhaseSubmit && timer.state.Study.Settings.RoundPeriod == 0
 	return (timer.phase == protocol.PhaseCheckIn || isUnaligned) && timer.state.IsNobodyMissing()
 }

@@ -48,7 +48,7 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 // isAbortDeferred keeps a round that must abort open for one period, unless a change waits for its end. The next round
 // would abort too, and each restarts every trainer.
 func (timer *Timer) isAbortDeferred() bool {
-	settings := &timer.state.Membership.Settings
+	settings := &timer.state.Study.Settings
 	return timer.mustAbort && !timer.state.Governance.IsChangeWaiting() &&
 		timer.host.Now().Sub(timer.createdAt) < time.Duration(max(settings.RoundPeriod, settings.CheckInTimeout))
 }
@@ -56,9 +56,9 @@ func (timer *Timer) isAbortDeferred() bool {
 // updateGracePeriod reports whether the notice still waits for work in progress.
 func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
 	state := timer.state
-	gracePeriod := time.Duration(state.Membership.Settings.GracePeriod)
+	gracePeriod := time.Duration(state.Study.Settings.GracePeriod)
 	if timer.phase == protocol.PhaseSubmit {
-		gracePeriod = state.Membership.Settings.GetUploadGracePeriod(state.Layout.ParameterCount)
+		gracePeriod = state.Study.Settings.GetUploadGracePeriod(state.Layout.ParameterCount)
 		gracePeriod += timer.getGraceExtension()
 	}
 	usedGrace := timer.getUsedGrace(timer.host.Now())
@@ -189,7 +189,7 @@ func (timer *Timer) getUsedGrace(now time.Time) time.Duration {
 // the roster's time, which selects the upload deadline, would be too early.
 func (timer *Timer) submitEarlyNotice() {
 	state := timer.state
-	if timer.phase == protocol.PhaseCheckIn && len(state.CheckIns) > 0 && state.Membership.Settings.RoundPeriod == 0 &&
+	if timer.phase == protocol.PhaseCheckIn && len(state.CheckIns) > 0 && state.Study.Settings.RoundPeriod == 0 &&
 		timer.submittedKind != protocol.PayloadEarlyNotice {
 		timer.submitNotice(protocol.PayloadEarlyNotice)
 	}

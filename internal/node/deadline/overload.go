@@ -14,7 +14,7 @@ const maxShardWorkTime = time.Second
 // Notices need a quorum, so the phase stays open only while more than n−q validators are overloaded or withhold theirs.
 func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
 	state := timer.state
-	settings := &state.Membership.Settings
+	settings := &state.Study.Settings
 	if timer.phase != protocol.PhaseSubmit || timer.overloadPause >= settings.GetMaxOverloadPause() {
 		return false
 	}
@@ -32,7 +32,7 @@ func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
 // getGraceExtension returns the time that an overloaded validator adds for the hospitals that are slower still.
 func (timer *Timer) getGraceExtension() time.Duration {
 	const pauseFactor = 3
-	remaining := timer.state.Membership.Settings.GetMaxOverloadPause() - timer.overloadPause
+	remaining := timer.state.Study.Settings.GetMaxOverloadPause() - timer.overloadPause
 	return max(0, min(pauseFactor*timer.overloadPause, remaining))
 }
 

@@ -30,17 +30,17 @@ func computeBatchTime(context *round.Context, sendRate host.Rate, peers Peers) t
 // its batch before the deadline, and for an earlier batch as well before the end of the grace period.
 func ComputeCutoffLead(context *round.Context, sendRate host.Rate, peers Peers) time.Duration {
 	batchTime := computeBatchTime(context, sendRate, peers)
-	return max(batchTime, 2*batchTime-time.Duration(context.Membership.Settings.GracePeriod))
+	return max(batchTime, 2*batchTime-time.Duration(context.Study.Settings.GracePeriod))
 }
 
 // AddOpeningTimes gives response, an opening, the times from which a workstation derives its trainer's deadline.
 func AddOpeningTimes(response *protocol.Response, context *round.Context, local host.Host, peers Peers) {
-	if period := time.Duration(context.Membership.Settings.RoundPeriod).Milliseconds(); period > 0 {
+	if period := time.Duration(context.Study.Settings.RoundPeriod).Milliseconds(); period > 0 {
 		response.Remaining = time.Duration(period-local.Now().UnixMilli()%period) * time.Millisecond
 	}
 	// The proven rate may be far below the link's, so its lead takes at most half of the time that the round has left.
 	rates := local.GetLinkRates()
-	maxLead := max(response.Remaining, time.Duration(context.Membership.Settings.SubmitTimeout)) / 2
+	maxLead := max(response.Remaining, time.Duration(context.Study.Settings.SubmitTimeout)) / 2
 	provenLead := min(maxLead, ComputeCutoffLead(context, rates.GetProvenSendRate(), peers))
 	response.CutoffLead = max(provenLead, ComputeCutoffLead(context, rates.Send, peers))
 }

@@ -15,7 +15,7 @@ func DescribeLink(rates host.LinkRates, context *round.Context) protocol.LinkSta
 		sizeBytes := shardCount * field.ElementSize * context.Layout.GetShardLength()
 		return uint64(float64(sizeBytes) / duration.Seconds() / host.UsableShare)
 	}
-	settings := &context.Membership.Settings
+	settings := &context.Study.Settings
 	gracePeriod := time.Duration(settings.GracePeriod)
 	closeShardCount := len(context.Membership.Hospitals) + context.Committee.GetThreshold()
 	return protocol.LinkStatus{

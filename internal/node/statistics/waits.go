@@ -122,7 +122,7 @@ func (recorder *Recorder) addPhaseWaits(now time.Time) {
 		dueAt = record.CheckInDueAt
 	case progress.phase == protocol.PhaseRecovery:
 		recorder.addWait(protocol.StepResultVote, slowest, lastAt.Sub(medianAt))
-	case recorder.state.Membership.Settings.RoundPeriod == 0:
+	case recorder.state.Study.Settings.RoundPeriod == 0:
 		recorder.addWait(protocol.StepUpload, slowest, lastAt.Sub(medianAt))
 		missingStep = protocol.StepDropout
 		dueAt = record.SubmitDueAt

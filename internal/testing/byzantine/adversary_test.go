@@ -35,7 +35,8 @@ type testValidator struct{ *faultyHost }
 
 func newTestValidator(fault scenario.ValidatorFaultKind) testValidator {
 	manifest, _ := model.NewFlatModel(30)
-	genesis := &membership.Genesis{Charter: membership.Charter{Membership: membership.Membership{Manifest: *manifest}}}
+	genesis := &membership.Genesis{}
+	genesis.Membership.Manifest = *manifest
 	newKey := func(seed byte) *identity.PrivateKey { return identity.NewKeyFromSeed([32]byte{seed}) }
 	for index := range byte(validatorCount) {
 		genesis.Membership.Hospitals = append(genesis.Membership.Hospitals,

@@ -69,7 +69,7 @@ func FormatWorkstation(id int) string { return "workstation-" + strconv.Itoa(id)
 func New(hospitalCount, workstationCount, parameterCount int) *Ledger {
 	manifest, file := model.NewFlatModel(parameterCount)
 	ledger := &Ledger{Model: file, changed: make(chan struct{}), log: logstore.New(memorystore.New())}
-	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
+	members := membership.Membership{Study: membership.NewStudy(manifest)}
 	for index := range hospitalCount {
 		name := FormatHospital(index)
 		ledger.validatorKeys = append(ledger.validatorKeys, DeriveKey(name))

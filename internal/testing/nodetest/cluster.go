@@ -91,7 +91,7 @@ func NewClusterWithMembers(
 		parameterCount:  parameterCount,
 		initialModel:    initialModel,
 	}
-	members := membership.Membership{Settings: membership.GetDefaultSettings(), Manifest: *manifest}
+	members := membership.Membership{Study: membership.NewStudy(manifest)}
 	members.Settings.RoundPeriod = 0
 	members.Settings.CheckInTimeout, members.Settings.SubmitTimeout = membership.Duration(PhaseTimeout),
 		membership.Duration(PhaseTimeout)

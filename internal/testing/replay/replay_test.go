@@ -79,7 +79,7 @@ func (replica *replica) executeBlock(t *testing.T, payloads []*protocol.Payload)
 func (replica *replica) applyAggregate(t *testing.T) {
 	state := replica.state
 	closure := state.GetClosure()
-	manifest := &state.Membership.Manifest
+	manifest := &state.Study.Manifest
 	aggregate := replica.ledger.Aggregates[state.Domain.Round]
 	normTest := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
 	replica.model, _ = manifest.ApplyAggregate(replica.model, aggregate, state.GetEncoding(), closure.Weight, normTest)

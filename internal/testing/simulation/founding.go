@@ -26,7 +26,7 @@ func (world *world) drawSeed() (seed [32]byte) {
 func (world *world) foundConsortium() {
 	schedule := world.schedule
 	manifest, initialModel := model.NewFlatModel(schedule.ParameterCount)
-	members := membership.Membership{Settings: schedule.Settings, Manifest: *manifest}
+	members := membership.Membership{Study: membership.Study{Settings: schedule.Settings, Manifest: *manifest}}
 	for _, hospitalIndex := range schedule.listInstances() {
 		hospital := &schedule.Hospitals[hospitalIndex]
 		if hospitalIndex < len(world.validators) {

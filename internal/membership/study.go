@@ -1,0 +1,23 @@
+package membership
+
+import (
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Study is what the hospitals have agreed to train, and how. Membership embeds it, so its fields are encoded there.
+type Study struct {
+	Settings Settings       `json:"settings"`
+	Manifest model.Manifest `json:"manifest"`
+	// IsPaused makes validators refuse check-ins.
+	IsPaused bool `json:"paused,omitempty"`
+	// PinnedModels holds the digests of the models that validators keep whatever their age.
+	PinnedModels []wire.Digest `json:"pinned_models,omitempty"`
+	// Configuration reaches every trainer.
+	Configuration Configuration `json:"configuration,omitempty"`
+}
+
+// NewStudy returns a study of manifest with the default settings.
+func NewStudy(manifest *model.Manifest) Study {
+	return Study{Settings: GetDefaultSettings(), Manifest: *manifest}
+}

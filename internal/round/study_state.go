@@ -1,0 +1,30 @@
+package round
+
+import (
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// StudyState is what the rounds of a study have produced. Snapshot embeds it, so its fields are encoded there.
+type StudyState struct {
+	Model wire.Digest
+	// Published lists the published rounds that are still retained, oldest first.
+	Published []PublishedRound
+	// Models is read through ListModels.
+	Models []protocol.RetainedModel `cbor:",omitempty"`
+	// NormLevels sets the adaptive limits. It is empty until hospitals have reported on Model or its predecessors.
+	NormLevels model.NormLevels `cbor:",omitempty"`
+	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
+	OptimizerState wire.Digest                `cbor:",omitzero"`
+	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
+}
+
+// PublishedRound names the artifacts of one round.
+type PublishedRound struct {
+	Round     uint64
+	Aggregate wire.Digest
+	Model     wire.Digest
+	// MaxSizeBytes bounds both artifacts, whose manifest may since have been replaced.
+	MaxSizeBytes int
+}
