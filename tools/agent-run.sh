@@ -40,7 +40,7 @@ prepare_plan() {
 		create_hospital "$index" "$2" "${addresses[index]}" &
 	done
 	wait # genesis assemble fails if a request is missing.
-	"$fedledger" genesis assemble --name agents --model model.safetensors "${@:5}" \
+	"$fedledger" genesis assemble --name agents --model model.safetensors --set privacy=exact "${@:5}" \
 		--auditor "auditor=$("$fedledger" auditor init --directory auditor)" \
 		$(printf '%s/validator/request.json ' "${!addresses[@]}") >/dev/null
 	"$fedledger" genesis fingerprint draft.json >fingerprint

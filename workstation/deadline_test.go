@@ -153,7 +153,7 @@ func TestCutoffOfAGatewayLeavesHalfOfThePhase(t *testing.T) {
 			state := editResponse(func(response *protocol.Response) { response.CutoffLead = stated })
 			cluster.setBehavior(state, cluster.listOrder()[0])
 			round := requireValue(cluster.newClient(0, Config{}).WaitForRound(t.Context(), 1))
-			round.opening.Settings = membership.GetDefaultSettings()
+			round.opening.Settings = membership.GetDefaultSettings(membership.PrivacyExact)
 			if actual := round.GetCutoffLead(); actual != expected {
 				t.Errorf("a stated lead of %v gives %v, expected %v", stated, actual, expected)
 			}

@@ -28,7 +28,9 @@ func startStandbyCluster(
 	ports, err := localcluster.ReservePorts(6)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
-	consortium := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 1}
+	consortium := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 1,
+	}
 	consortium.Settings.RoundPeriod = 0
 	consortium.Manifest, consortium.Model = model.NewFlatModel(100)
 	for _, address := range ports.Addresses[1:] {

@@ -34,7 +34,7 @@ for index in "${!hospitals[@]}"; do
 		--workstations "$name.csv" >>setup.log
 	sed -i.default "s/^dashboard_address = .*/dashboard_address = '127.0.0.1:${ports[index + 4]}'/" "$name/config.toml"
 done
-fedledger genesis assemble --name "Digit study" --model model.safetensors --set round_period=0s \
+fedledger genesis assemble --name "Digit study" --model model.safetensors --set privacy=exact --set round_period=0s \
 	--set metrics=accuracy:0.5:1,loss:3:0 --configuration learning_rate=0.002 ./*/request.json >>setup.log
 flags=(--fingerprint "$(fedledger genesis fingerprint draft.json)" --model model.safetensors)
 for name in "${hospitals[@]}"; do

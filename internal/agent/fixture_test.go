@@ -101,7 +101,8 @@ func (cluster *testCluster) foundConsortium(
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	consortium := localcluster.Consortium{
-		Name: "test", Settings: membership.GetDefaultSettings(), Model: encodeModel("", 0, 0), MaxSampleCount: 100,
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), Model: encodeModel("", 0, 0),
+		MaxSampleCount: 100,
 	}
 	settings := &consortium.Settings
 	settings.RoundPeriod, settings.CheckInTimeout, settings.SubmitTimeout = 0, membership.Duration(checkInTimeout),

@@ -27,7 +27,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Train a diagnosis model on a whole consortium that runs on this machine",
 		Long: `Found a consortium, start one process for each hospital, and train a small diagnosis model on
 generated scans, with 5% dropouts. Each round's model is checked against the mean of the same updates,
-after clipping and up to their noise. Everything stops on exit or Ctrl-C.
+after clipping. The demo chooses privacy=exact unless --set names another policy. Everything stops on exit or Ctrl-C.
 
 With --model, each workstation is an agent process that runs COMMAND, or without one waits for a trainer on its
 socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND which data to use.`,
@@ -46,7 +46,7 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 	flags.StringVar(&options.Directory,
 		"directory", "", "create and keep the keys, data and logs in this new directory (default: a temporary one)")
 	flags.StringToStringVar(&options.Settings, "set", nil,
-		"`NAME=VALUE` changes a setting of the ledger, such as noise_ratio=0; repeatable")
+		"`NAME=VALUE` changes a setting of the ledger, such as norm_limit=4; repeatable")
 	flags.BoolVar(&options.HasMaliciousWorkstation, "malicious", false,
 		"one workstation sends garbage from round 2 on, until an investigation names its hospital")
 	flags.BoolVar(&options.HasTakeover, "takeover", false,

@@ -18,6 +18,10 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+var privacyChoiceHelp = "The founders must choose a privacy policy with --set, because no default is both accurate " +
+	"and safe:\n" + membership.DescribePrivacyChoices() +
+	"\nNeither adds noise or is differentially private. docs/privacy-and-finance.md compares them."
+
 func newGenesisCommand() *cobra.Command {
 	return newGroupCommand("genesis", "Assemble, check and sign the file that founds a consortium",
 		newGenesisAssembleCommand(), newGenesisShowCommand(), newGenesisFingerprintCommand(), newGenesisSignCommand(),
@@ -25,16 +29,17 @@ func newGenesisCommand() *cobra.Command {
 }
 
 func newGenesisAssembleCommand() *cobra.Command {
-	terms := founding.Terms{Settings: membership.GetDefaultSettings()}
+	terms := founding.Terms{Settings: membership.GetDefaultSettings(membership.PrivacyUndecided)}
 	command := &cobra.Command{
-		Use:   "assemble --name NAME --model FILE REQUEST...",
+		Use:   "assemble --name NAME --model FILE --set privacy=POLICY REQUEST...",
 		Short: "Write the unsigned draft of a genesis file from the hospitals' requests",
+		Long:  "Write the unsigned draft of a genesis file from the hospitals' requests.\n\n" + privacyChoiceHelp,
 		Args:  cobra.MinimumNArgs(1),
 	}
 	loadModel, flags := addManifestFlags(command), command.Flags()
 	flags.StringVar(&terms.Name, "name", "", "the consortium's name")
 	modelPath := flags.String("model", "", "the first model, as a safetensors file")
-	settings := flags.StringArray("set", nil, "a setting that differs from its default, as `NAME=VALUE` (repeatable)")
+	settings := flags.StringArray("set", nil, "privacy or another setting, as `NAME=VALUE` (repeatable)")
 	configuration := flags.StringArray("configuration", nil, "a value for all trainers, as `KEY=VALUE` (repeatable)")
 	auditors := flags.StringArray("auditor", nil, "an auditor, who may read the log, as `NAME=KEY` (repeatable)")
 	modelAuditors := flags.StringArray("model-auditor", nil,
@@ -48,6 +53,9 @@ func newGenesisAssembleCommand() *cobra.Command {
 		}
 		if err != nil {
 			return nil, fmt.Errorf("--set: %w", err)
+		}
+		if terms.Settings.Privacy == membership.PrivacyUndecided {
+			return nil, fmt.Errorf("the setting privacy is missing. %s", privacyChoiceHelp)
 		}
 		terms.Configuration, err = parseAssignments(*configuration)
 		if err != nil {
@@ -153,6 +161,7 @@ func newGenesisShowCommand() *cobra.Command {
 		description := map[string]any{
 			"fingerprint": fingerprint, "signed": isSigned, "charter": genesis.Charter,
 			"hospitals": hospitals, "enrolled_samples": enrolledSamples,
+			"privacy": describePrivacy(members.Settings.GetPrivacy()),
 		}
 		return &report{description, func(table io.Writer) {
 			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of %d\n"+
@@ -160,6 +169,7 @@ func newGenesisShowCommand() *cobra.Command {
 				genesis.Name, fingerprint, isSigned, identity.GetQuorum(members.CountValidators()),
 				members.CountValidators(), len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
+			fmt.Fprintf(table, "privacy\t%s\n", describePrivacy(members.Settings.GetPrivacy()))
 			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
 			writeValues(table, "configuration", members.Configuration)
 		}}, nil

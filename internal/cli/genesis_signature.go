@@ -62,6 +62,8 @@ func newGenesisSignCommand() *cobra.Command {
 		if file.Hospital, file.Signature, err = founding.SignDraft(*directory, &draft.Charter); err != nil {
 			return err
 		}
+		fmt.Fprintf(command.ErrOrStderr(), "with this signature, hospital %q accepts privacy=%s\n",
+			file.Hospital, describePrivacy(draft.Membership.Settings.GetPrivacy()))
 		return writeJSON(command.OutOrStdout(), file)
 	}
 	return command

@@ -59,7 +59,9 @@ func TestFoundingCommandsNameTheMistake(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "d"} {
 		requireCommandOutput(t, "hospital init --directory %s --name %[1]s --address %[1]s.example:7400", name)
 	}
-	const assemble = "genesis assemble --name test --model model a/request.json b/request.json c/request.json"
+	const assembleWithoutPolicy = "genesis assemble --name test --model model " +
+		"a/request.json b/request.json c/request.json"
+	const assemble = assembleWithoutPolicy + " --set privacy=exact"
 	requireCommandOutput(t, assemble+" d/request.json")
 	requireCommandOutput(t, assemble+" d/request.json --output other.json --set grace_period=3s")
 	fingerprint := strings.TrimSpace(requireCommandOutput(t, "genesis fingerprint draft.json"))
@@ -75,6 +77,12 @@ func TestFoundingCommandsNameTheMistake(t *testing.T) {
 		{"hospital init --name e --address 7400", "expected HOST:PORT"},
 		{"hospital init --name e --address e:1 --listen-address 7400", "listen_address"},
 		{assemble, "number of hospitals is 3"},
+		{assembleWithoutPolicy + " d/request.json", "privacy=cohort  hospitals learn"},
+		{assembleWithoutPolicy + " d/request.json --set privacy=undecided", "expected exact or cohort"},
+		{assembleWithoutPolicy + " d/request.json --set privacy=", "expected exact or cohort"},
+		{assembleWithoutPolicy + " d/request.json --set privacy=differential", "does not implement"},
+		{assembleWithoutPolicy + " d/request.json --set privacy=cohort", "requires norm_limit"},
+		{assemble + " d/request.json --set noise_ratio=0", "noise_ratio no longer exists"},
 		{assemble + " c/request.json", `hospital "c" is listed twice`},
 		{assemble + " d/request.json --set grace_period", "expected NAME=VALUE"},
 		{assemble + " d/request.json --set min_survivor_fraction=0", "min_survivor_fraction is 0"},
@@ -119,7 +127,8 @@ func TestStandbyProvesPossessionForTheExactHospitalName(t *testing.T) {
 	for index, name := range []string{name, "b", "c", "d"} {
 		requireCommandOutput(t, "hospital init --directory %d --address %[1]d.example:7400 --name %s", index, name)
 	}
-	requireCommandOutput(t, "genesis assemble --name test --model model 0/%s 1/%[1]s 2/%[1]s 3/%[1]s", "request.json")
+	requireCommandOutput(t,
+		"genesis assemble --name test --model model --set privacy=exact 0/%s 1/%[1]s 2/%[1]s 3/%[1]s", "request.json")
 	sign := "genesis sign draft.json --model model --fingerprint " +
 		requireCommandOutput(t, "genesis fingerprint draft.json")
 	for index := range 4 {

@@ -75,6 +75,7 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 		fmt.Fprintf(table, "round\t%d\nepoch\t%d\nquorum\t%d of %d\npaused\t%t\nmodel\t%v\n",
 			overview.Round, overview.Epoch, overview.Quorum, len(membership.ListValidators(overview.Hospitals)),
 			overview.IsPaused, overview.Model)
+		fmt.Fprintf(table, "privacy\t%s\n", describePrivacy(overview.Settings.GetPrivacy()))
 		writeMembers(table, overview.Hospitals, overview.EnrolledSamples, overview.Auditors, &overview.Settings)
 		writeValues(table, "configuration", overview.Configuration)
 		if len(overview.Proposals) > 0 {
@@ -92,6 +93,8 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 type proposalDescription struct {
 	*governance.Proposal
 	Digest wire.Digest `json:"digest"`
+	// Privacy states the policy under which the ledger trains if an open proposal is applied.
+	Privacy string `json:"privacy,omitzero"`
 	// ManifestDifferences compares the manifest of an open proposal with the current one.
 	ManifestDifferences []string `json:"manifest_differences,omitzero"`
 }
@@ -105,12 +108,18 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		err = fmt.Errorf("proposal %d is %s", id, proposal.Outcome)
 	}
 	description := proposalDescription{Proposal: proposal, Digest: proposal.ComputeDigest()}
+	if proposal.Round == 0 || proposal.Outcome == auditlog.OutcomeApplied && proposal.Change.SetsPrivacy() {
+		description.Privacy = describePrivacy(proposal.Change.GetPrivacy(&overview.Settings))
+	}
 	if manifest := proposal.Change.Manifest; manifest != nil {
 		description.ManifestDifferences = manifest.ListDifferences(overview.Manifest)
 	}
 	return &report{description, func(table io.Writer) {
 		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\nchange\t%v\n",
 			id, description.Digest, formatChange(proposal.Change))
+		if description.Privacy != "" {
+			fmt.Fprintf(table, "privacy\t%s\n", description.Privacy)
+		}
 		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
 			writeProposedSampleQuota(table, &proposal.Change, overview)
 		}

@@ -47,7 +47,7 @@ updates are like this one. The exit code is 1 if a workstation would refuse the 
 
 func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model.Weight) (*updateReport, error) {
 	var manifest *model.Manifest
-	settings := membership.GetDefaultSettings()
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	if genesisPath != "" {
 		genesis, err := founding.LoadGenesis(genesisPath)
 		if err != nil {

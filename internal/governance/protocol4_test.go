@@ -35,7 +35,7 @@ func TestZeroDoesNotSelectADefault(t *testing.T) {
 			newTestLedger(t, 4).requireRefused(0, newProposeAction(newSettingsChange(name, value)), name+" is")
 		})
 	}
-	for _, name := range []string{"norm_limit", "min_neighbor_hospitals", "noise_ratio", "server_momentum"} {
+	for _, name := range []string{"norm_limit", "min_neighbor_hospitals", "server_momentum"} {
 		newTestLedger(t, 4).requireAccepted(0, newProposeAction(newSettingsChange(name, "0")))
 	}
 }
@@ -51,7 +51,7 @@ func TestChangeOfOptimizerSelectsItsDefaultMomentum(t *testing.T) {
 		{false, map[string]string{"server_optimizer": "fedavgm", "server_learning_rate": "0.5"}, 0.9},
 		{false, map[string]string{"server_optimizer": "fedadam", "server_momentum": "0.95"}, 0.95},
 		{false, map[string]string{"server_optimizer": "fedavgm"}, 0.5},
-		{false, map[string]string{"noise_ratio": "0.25"}, 0.5},
+		{false, map[string]string{"norm_limit": "0.25"}, 0.5},
 		{false, map[string]string{"server_optimizer": "fedadam"}, 0.9},
 		{false, map[string]string{"server_optimizer": "fedavgm", "server_momentum": "0"}, 0},
 		{true, map[string]string{"server_optimizer": "fedadam"}, 0},

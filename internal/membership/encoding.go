@@ -39,6 +39,9 @@ func (settings *Settings) getStatisticsLimit() float64 {
 }
 
 func (settings *Settings) getNoiseRatio() float64 {
+	if !settings.isBeforePrivacyPolicies() {
+		return 0
+	}
 	return *cmp.Or(settings.NoiseRatio, new(defaultNoiseRatio))
 }
 

@@ -18,7 +18,7 @@ func TestUnsafeSettingsAreNamed(t *testing.T) {
 		{"submit_timeout", "0s"}, {"round_period", "-1s"}, {"own_batch_budget", "1"}, {"max_batch_size", "1025"},
 		{"unknown", "1"},
 	} {
-		settings := membership.GetDefaultSettings()
+		settings := membership.GetDefaultSettings(membership.PrivacyExact)
 		err := settings.Update(map[string]string{change[0]: change[1]})
 		if err == nil {
 			err = settings.Validate(60)
@@ -31,14 +31,14 @@ func TestUnsafeSettingsAreNamed(t *testing.T) {
 
 func TestDefaultSettingsAreValidForEachSize(t *testing.T) {
 	for count := membership.MinValidators; count <= membership.MaxValidators; count++ {
-		if err := new(membership.GetDefaultSettings()).Validate(count); err != nil {
+		if err := new(membership.GetDefaultSettings(membership.PrivacyExact)).Validate(count); err != nil {
 			t.Errorf("%d hospitals: %v", count, err)
 		}
 	}
 }
 
 func TestLargestHospitalsCannotForceAnAbort(t *testing.T) {
-	members := membership.Membership{Study: membership.Study{Settings: membership.GetDefaultSettings()}}
+	members := membership.Membership{Study: membership.Study{Settings: membership.GetDefaultSettings("exact")}}
 	for name, count := range map[string]int{"a": 4, "b": 900, "c": 4, "d": 5} {
 		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: name})
 		for range count {

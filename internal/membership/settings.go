@@ -42,7 +42,9 @@ type Settings struct {
 	NormLimit float64 `json:"norm_limit,omitempty"`
 	// StatisticsLimit is model.Encoding.StatisticsLimit, or 0 for the default.
 	StatisticsLimit float64 `json:"statistics_limit,omitempty"`
-	// NoiseRatio points to model.Encoding.NoiseRatio, which is never modified, or is nil for the default.
+	// Privacy has no default, because no policy is both accurate and safe for every consortium.
+	Privacy Privacy `json:"privacy,omitempty"`
+	// NoiseRatio is the setting that Privacy replaced, or nil for its default. Its target is never modified.
 	NoiseRatio *float64 `json:"noise_ratio,omitempty"`
 	// Metrics declares what trainers report about the global model, as NAME:WORST:BEST separated by commas.
 	Metrics string `json:"metrics,omitempty"`
@@ -72,8 +74,9 @@ const (
 
 // GetDefaultSettings returns the settings of a consortium that closes a round every 10 minutes. The two timeouts
 // take what the bounds in docs/guarantees.md leave of that period.
-func GetDefaultSettings() Settings {
+func GetDefaultSettings(privacy Privacy) Settings {
 	return Settings{
+		Privacy:             privacy,
 		RoundPeriod:         Duration(10 * time.Minute),
 		CheckInTimeout:      Duration(30 * time.Second),
 		SubmitTimeout:       Duration(3*time.Minute + 56*time.Second),
@@ -113,6 +116,7 @@ func (settings *Settings) Validate(validatorCount int) error {
 		checkRange("mask_layer_count", settings.GetMaskLayerCount(), 1, escrow.MaxMaskLayerCount),
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
+		settings.validatePrivacy(),
 		settings.validateEncoding(),
 		settings.validateMetrics(),
 		settings.validateOptimizer(),

@@ -17,7 +17,7 @@ type Study struct {
 	Configuration Configuration `json:"configuration,omitempty"`
 }
 
-// NewStudy returns a study of manifest with the default settings.
+// NewStudy returns a study of manifest with the default settings and PrivacyExact.
 func NewStudy(manifest *model.Manifest) Study {
-	return Study{Settings: GetDefaultSettings(), Manifest: *manifest}
+	return Study{Settings: GetDefaultSettings(PrivacyExact), Manifest: *manifest}
 }

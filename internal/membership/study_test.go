@@ -21,7 +21,7 @@ func TestInvalidStudySettingsAreRefused(t *testing.T) {
 		"server_beta2=1":                          "server_beta2 is 1",
 		"server_tau=0":                            "server_tau is 0",
 	} {
-		settings := GetDefaultSettings()
+		settings := GetDefaultSettings(PrivacyExact)
 		name, value, _ := strings.Cut(assignment, "=")
 		err := settings.Update(map[string]string{name: value})
 		if err == nil {

@@ -43,7 +43,7 @@ func TestSurvivorMinimumIsTheLargestThatAnyCoalitionCouldRestore(t *testing.T) {
 }
 
 func TestLowerQuotaLowersTheSurvivorMinimum(t *testing.T) {
-	members := membership.Membership{Study: membership.Study{Settings: membership.GetDefaultSettings()}}
+	members := membership.Membership{Study: membership.Study{Settings: membership.GetDefaultSettings("exact")}}
 	for _, name := range []string{"a", "b", "c", "d"} {
 		members.Hospitals = append(members.Hospitals, membership.Hospital{Name: name, Quota: 40})
 		workstation := membership.Workstation{Hospital: name, IsRevoked: name == "a"}

@@ -21,7 +21,9 @@ func (settings *Settings) ListValues() map[string]string {
 	}
 	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
 	values["weight_cap_ratio"] = fmt.Sprint(settings.GetWeightCapRatio())
-	values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
+	if settings.isBeforePrivacyPolicies() {
+		values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
+	}
 	values["mask_layer_count"] = fmt.Sprint(settings.GetMaskLayerCount())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())
 	maps.Copy(values, ListOptimizerValues(settings.resolveOptimizer()))
@@ -34,11 +36,19 @@ func (settings *Settings) indexFields() map[string]reflect.Value {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		fields[name] = value
 	}
+	if settings.isBeforePrivacyPolicies() {
+		delete(fields, "privacy")
+	} else {
+		delete(fields, "noise_ratio")
+	}
 	return fields
 }
 
 // Update parses values, in the form of ListValues, into the settings that they name. It does not call Validate.
 func (settings *Settings) Update(values map[string]string) error {
+	if err := settings.checkPrivacyValues(values); err != nil {
+		return err
+	}
 	fields := settings.indexFields()
 	examples := settings.ListValues()
 	// The algorithms' learning rates have different units, so one does not carry over to another algorithm.
@@ -67,6 +77,8 @@ func parseSetting(target any, text string) (isValid bool) {
 	case *string:
 		*target = text
 		return true
+	case *Privacy:
+		return parseSetting((*string)(target), text)
 	case *int:
 		*target, err = strconv.Atoi(text)
 	case *float64:

@@ -28,7 +28,6 @@ func newStudyCluster(t *testing.T, algorithm model.Algorithm) studyCluster {
 	return studyCluster{nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) {
 		settings.Metrics = "loss:2:0"
 		settings.ServerOptimizer = string(algorithm)
-		settings.NoiseRatio = new(0.0)
 		settings.RetainedRounds = 2
 		settings.InvestigationInterval = membership.MaxInvestigationInterval
 	}), t}

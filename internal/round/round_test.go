@@ -28,7 +28,7 @@ func newFixture(hospitalCount int) *fixture {
 	manifest, _ := model.NewFlatModel(5)
 	genesis, created := &membership.Genesis{}, &fixture{}
 	members := &genesis.Membership
-	members.Settings, members.Manifest = membership.GetDefaultSettings(), *manifest
+	members.Settings, members.Manifest = membership.GetDefaultSettings(membership.PrivacyExact), *manifest
 	for index := range hospitalCount {
 		key, name := identity.NewKeyFromSeed([32]byte{byte(index)}), string(rune('A'+index))
 		created.keys = append(created.keys, key)

@@ -25,7 +25,7 @@ func TestWeekOfShutdownsLosesNoCredit(t *testing.T) {
 		t.Skip("a week takes ten seconds")
 	}
 	t.Parallel()
-	defaultFraction := membership.GetDefaultSettings().MinSurvivorFraction
+	defaultFraction := membership.GetDefaultSettings(membership.PrivacyExact).MinSurvivorFraction
 	simulated := newWeek(weekScenario{hospitalSize: *weekHospitalSize, minSurvivorFraction: defaultFraction}, 1)
 	// With one mask layer, no round would be investigated.
 	simulated.next.Membership.Settings.MaskLayerCount = 2

@@ -83,7 +83,9 @@ func foundTestConsortium(
 		listenAddresses:    ports.Addresses[:validatorCount],
 		dashboardAddresses: ports.Addresses[validatorCount:],
 	}
-	description := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 10}
+	description := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 10,
+	}
 	description.Settings.RoundPeriod = 0
 	for _, changeSettings := range settingChanges {
 		changeSettings(&description.Settings)

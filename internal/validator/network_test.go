@@ -76,7 +76,9 @@ func TestMemberOnlyDialsOutThroughHTTPSProxy(t *testing.T) {
 	ports, err := localcluster.ReservePorts(validatorCount + 1)
 	requireSuccess(t, err)
 	t.Cleanup(ports.Release)
-	description := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 10}
+	description := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 10,
+	}
 	description.Manifest, description.Model = model.NewFlatModel(100)
 	routes := map[string]string{}
 	for index, address := range ports.Addresses {

@@ -47,7 +47,7 @@ def found_consortium(model_path: Path, workstation_count: int, *settings: str) -
         flags = " ".join(f"--set {setting}" for setting in ("round_period=0s", *settings))
         flags += f" --auditor payer={run_command('auditor init --directory auditor')}"
         requests = " ".join(f"{hospital}/request.json" for hospital in HOSPITALS)
-        run_command(f"genesis assemble --name Test --model model {flags} {requests}")
+        run_command(f"genesis assemble --name Test --model model --set privacy=exact {flags} {requests}")
         flags = f"--fingerprint {run_command('genesis fingerprint draft.json')} --model model"
         for hospital in HOSPITALS:
             signature = run_command(f"genesis sign draft.json --directory {hospital} {flags}")

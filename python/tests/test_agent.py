@@ -24,7 +24,7 @@ MODEL: dict[str, fedledger.Array] = {
 }
 MODEL["head"] = MODEL["weight"]
 SAMPLE_COUNTS = [4, 2, 1, 1]
-PLAIN_AVERAGING_FLAGS = ["--set", "norm_limit=16", "--set", "noise_ratio=0"]
+PLAIN_AVERAGING_FLAGS = ["--set", "norm_limit=16"]
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ import pytest
 import fedledger
 from local_consortium import WORKSTATION_COUNT, run_consortium
 
-FLAGS = ("--rounds=2", "--set=metrics=accuracy:0:1,loss:4:0", "--set=noise_ratio=0")
+FLAGS = ("--rounds=2", "--set=metrics=accuracy:0:1,loss:4:0")
 COMMAND_SCRIPT = """
 import hashlib, os, pathlib, fedledger
 for task in fedledger.receive_tasks():

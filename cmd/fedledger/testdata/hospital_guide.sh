@@ -28,7 +28,8 @@ fedledger encryption init machine.key
 export FEDLEDGER_ENCRYPTION_KEY_FILE=$PWD/machine.key
 fedledger encryption apply --directory north/validator
 
-fedledger genesis assemble --name guide --model model.safetensors --set round_period=0s --set check_in_timeout=2s \
+fedledger genesis assemble --name guide --model model.safetensors --set privacy=exact \
+  --set round_period=0s --set check_in_timeout=2s \
   --set submit_timeout=5s --set grace_period=1s ./*/validator/request.json
 export FINGERPRINT=$(fedledger genesis fingerprint draft.json)
 for index in 1 2 3 4; do

@@ -11,7 +11,7 @@ sed -i.old "s/^dashboard_address = .*/dashboard_address = ''/" own/config.toml
 save_as_powershell() { sed $'s/$/\r/' "$1" | iconv -f UTF-8 -t UTF-16 > converted && mv converted "$1"; }
 save_as_powershell own/config.toml
 save_as_powershell own/request.json
-fedledger genesis assemble --name proxied --model model.safetensors ./*/request.json
+fedledger genesis assemble --name proxied --set privacy=exact --model model.safetensors ./*/request.json
 save_as_powershell draft.json
 options=(--fingerprint "$(fedledger genesis fingerprint draft.json)" --model model.safetensors)
 for name in */; do fedledger genesis sign draft.json --directory "$name" "${options[@]}" > "$name/signature.json"; done

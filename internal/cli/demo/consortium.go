@@ -22,6 +22,9 @@ import (
 // minValidatorCount is the smallest consortium that tolerates a faulty validator.
 const minValidatorCount = 4
 
+// demoPrivacy is the only policy that trains with the demo's dropouts.
+const demoPrivacy = membership.PrivacyExact
+
 // Options describes a demo.
 type Options struct {
 	ValidatorCount, MemberCount, WorkstationCount, RoundCount int
@@ -66,7 +69,7 @@ func (options Options) Validate() error {
 	case options.RoundCount < 1:
 		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
 	}
-	settings := membership.GetDefaultSettings()
+	settings := membership.GetDefaultSettings(demoPrivacy)
 	if err := settings.UpdateExplicitly(options.Settings); err != nil {
 		return fmt.Errorf("--set: %w", err)
 	}
@@ -134,6 +137,8 @@ func runConsortium(
 	}
 	defer cluster.Stop()
 	newProgress(output).clearLine()
+	privacy := consortium.Settings.Privacy
+	fmt.Fprintf(output, "The demo's ledger has privacy=%s: %s.\n", privacy, privacy.GetConsequence())
 	fmt.Fprintf(output, "Dashboard of %s: http://%s\n", localcluster.GetHospitalName(0), ports.Addresses[0])
 	ctx = cluster.GetContext()
 	context.AfterFunc(ctx, cluster.Stop) // On a small machine, running validators would delay the return of run.
@@ -150,7 +155,7 @@ func runConsortium(
 }
 
 func describeConsortium(options Options, task task, addresses []string) localcluster.Consortium {
-	settings := membership.GetDefaultSettings()
+	settings := membership.GetDefaultSettings(demoPrivacy)
 	settings.RoundPeriod = 0
 	settings.Metrics = task.metrics
 	settings.CheckInTimeout, settings.SubmitTimeout = membership.Duration(task.checkInTimeout),

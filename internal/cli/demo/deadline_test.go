@@ -15,7 +15,7 @@ func TestSlowMachineScalesTimeoutsOfEveryValidator(t *testing.T) {
 	} {
 		task := task{submitTimeout: submitTimeout, timeoutFactor: computeTimeoutFactor(submitTimeout)}
 		consortium := describeConsortium(Options{ValidatorCount: 4, WorkstationCount: 4}, task, make([]string, 4))
-		if expectedGrace := membership.GetDefaultSettings().
+		if expectedGrace := membership.GetDefaultSettings(membership.PrivacyExact).
 			GracePeriod * membership.Duration(expected); consortium.Settings.GracePeriod != expectedGrace {
 			t.Errorf("submitTimeout=%v: the grace period is %v, expected %v",
 				submitTimeout, consortium.Settings.GracePeriod, expectedGrace)

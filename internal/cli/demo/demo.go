@@ -69,7 +69,7 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		if err != nil {
 			return fmt.Errorf("round %d: %w", round+1, err)
 		}
-		comment, err := record.checkResult(fleet.options.overrideSettings(membership.Settings{}))
+		comment, err := record.checkResult(fleet.options.overrideSettings(membership.GetDefaultSettings(demoPrivacy)))
 		if err != nil {
 			return fmt.Errorf("round %d: %w", round+1, err)
 		}

@@ -61,7 +61,7 @@ func TestDemoTrainsBetterModelThanLoneHospital(t *testing.T) {
 func TestDemoWithoutNoiseGivesTheExactMean(t *testing.T) {
 	t.Parallel()
 	output, err := newDemoCommand(t, t.TempDir(),
-		"--validators", "4", "--workstations", "20", "--rounds", "1", "--set", "noise_ratio=0").CombinedOutput()
+		"--validators", "4", "--workstations", "20", "--rounds", "1").CombinedOutput()
 	if err != nil || !regexp.MustCompile(`(?m)^ +1 +19 +1 .* 0\.000, within the noise bound 0\.001$`).Match(output) {
 		t.Errorf("error is %v, expected 19 credits and a distance of 0.000:\n%s", err, output)
 	}
@@ -70,7 +70,7 @@ func TestDemoWithoutNoiseGivesTheExactMean(t *testing.T) {
 func TestDemoWithMembersGivesTheExactMean(t *testing.T) {
 	t.Parallel()
 	output, err := newDemoCommand(t, t.TempDir(), "--validators", "4", "--members", "3", "--workstations", "20",
-		"--rounds", "1", "--set", "noise_ratio=0").CombinedOutput()
+		"--rounds", "1").CombinedOutput()
 	if err != nil || !regexp.MustCompile(`(?m)^ +1 +19 +1 .* 0\.000, within the noise bound 0\.001$`).Match(output) {
 		t.Errorf("error is %v, expected 19 credits and a distance of 0.000:\n%s", err, output)
 	}

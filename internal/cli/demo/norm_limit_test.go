@@ -36,7 +36,7 @@ func TestAgentsAreClippedOnceAndThenRaiseTheLimit(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	consortium := filepath.Join(directory, "consortium")
-	weight := trainToward(t, directory, 100, "--rounds=2", "--set=noise_ratio=0", "--directory", consortium)
+	weight := trainToward(t, directory, 100, "--rounds=2", "--directory", consortium)
 	if math.Abs(weight-100) > 1e-4 {
 		t.Errorf("the trained weight is %g, expected 100", weight)
 	}

@@ -35,7 +35,7 @@ func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 		writeOwnModel(t, filepath.Join(directory, fmt.Sprint(index)), sampleCount, float64(index))
 	}
 	command := newDemoCommand(t, t.TempDir(), "--model", "0", "--rounds", "1", "--output", "trained",
-		"--set", "norm_limit=4", "--set", "noise_ratio=0", "--", "sh", "-c",
+		"--set", "norm_limit=4", "--", "sh", "-c",
 		`cp "$FEDLEDGER_PARTITION_INDEX" "$FEDLEDGER_OUTPUT"`)
 	command.Dir = directory
 	output, err := command.CombinedOutput()

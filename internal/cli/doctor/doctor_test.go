@@ -44,7 +44,9 @@ func startValidators(t *testing.T, clockOffsets ...time.Duration) string {
 	ports, err := localcluster.ReservePorts(5)
 	requireSuccess(t, err)
 	t.Cleanup(ports.Release)
-	consortium := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 10}
+	consortium := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 10,
+	}
 	consortium.Manifest, consortium.Model = model.NewFlatModel(100)
 	for _, address := range ports.Addresses[1:] {
 		consortium.Hospitals = append(consortium.Hospitals,

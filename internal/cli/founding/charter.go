@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -58,7 +59,7 @@ func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error
 		FoundedUnixMillis: terms.FoundedAt.UnixMilli(),
 		Membership:        members,
 	}}
-	if err := draft.Validate(); err != nil {
+	if err := cmp.Or(terms.Settings.Privacy.CheckIsChoice(), draft.Validate()); err != nil {
 		return nil, err
 	}
 	if err := members.CheckQuotaLimit(nil); err != nil {

@@ -50,7 +50,7 @@ func createFounders(t testing.TB) (directories []string, requests []*Request, te
 		requireNoError(t, err)
 		directories, requests = append(directories, directory), append(requests, request)
 	}
-	terms = Terms{Name: "test", FoundedAt: time.Now(), Settings: membership.GetDefaultSettings()}
+	terms = Terms{Name: "test", FoundedAt: time.Now(), Settings: membership.GetDefaultSettings("exact")}
 	terms.Manifest, terms.Model = model.NewFlatModel(3)
 	return directories, requests, terms
 }

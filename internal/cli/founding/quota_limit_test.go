@@ -22,7 +22,7 @@ func TestFoundingRefusesAQuotaBeyondOneGateway(t *testing.T) {
 		}
 		requests = append(requests, request)
 	}
-	terms := founding.Terms{Name: "test", FoundedAt: time.Now(), Settings: membership.GetDefaultSettings()}
+	terms := founding.Terms{Name: "test", FoundedAt: time.Now(), Settings: membership.GetDefaultSettings("exact")}
 	terms.Manifest, terms.Model = model.NewFlatModel(1)
 	const expected = `"hospital-3": quota is 3001, expected at most 3000`
 	if _, err := founding.AssembleDraft(terms, requests); err == nil || !strings.Contains(err.Error(), expected) {

@@ -50,7 +50,7 @@ func TestStopEndsAPausedProcessWithoutAReport(t *testing.T) {
 
 func TestStartReportsAValidatorThatExits(t *testing.T) {
 	layout := Layout{t.TempDir()}
-	consortium := Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 1}
+	consortium := Consortium{Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 1}
 	consortium.Manifest, consortium.Model = model.NewFlatModel(1)
 	for index, address := range reservePorts(t, membership.MinValidators).Addresses {
 		consortium.Hospitals = append(consortium.Hospitals, Hospital{Address: address, WorkstationCount: index})

@@ -31,7 +31,9 @@ func startConsortium(t *testing.T, members ...localcluster.Hospital) (context.Co
 	ports, err := localcluster.ReservePorts(membership.MinValidators + len(members))
 	requireNoError(t, err)
 	layout := localcluster.Layout{Directory: t.TempDir()}
-	consortium := localcluster.Consortium{Name: "test", Settings: membership.GetDefaultSettings(), MaxSampleCount: 1}
+	consortium := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 1,
+	}
 	consortium.Settings.CheckInTimeout = membership.Duration(100 * time.Millisecond)
 	consortium.Manifest, consortium.Model = model.NewFlatModel(2)
 	consortium.Hospitals = append(

@@ -58,7 +58,7 @@ func TestChildWaitsForItsParentOrItsOwnFinalization(t *testing.T) {
 }
 
 func TestDescendantsOfARejectedBatchReturnTheirSlots(t *testing.T) {
-	limit := membership.GetDefaultSettings().OwnBatchLimit
+	limit := membership.GetDefaultSettings(membership.PrivacyExact).OwnBatchLimit
 	cluster, own := startSubmitPhase(t, limit)
 	first := cluster.MakeBatch(faultyIndex, nil, own[0])
 	cluster.Deliver(first, 0)

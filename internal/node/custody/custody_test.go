@@ -122,7 +122,7 @@ func TestShardsOfTwoCodewordsAreNotCertifiedTogether(t *testing.T) {
 }
 
 func TestBatchLimitBoundsTheDiskAcrossARestart(t *testing.T) {
-	cluster, own := startSubmitPhase(t, membership.GetDefaultSettings().OwnBatchLimit+2)
+	cluster, own := startSubmitPhase(t, membership.GetDefaultSettings(membership.PrivacyExact).OwnBatchLimit+2)
 	acknowledgedCount, holder := 0, cluster.Validators[0]
 	for index, workstation := range own {
 		if index == 3 {

@@ -30,7 +30,7 @@ func (account Account) GetSlotLimit(context *round.Context) int {
 	if account.Phase == protocol.PhaseCheckIn || account.IsRemote {
 		return account.GetBudget(context)
 	}
-	minLimit := min(context.Study.Settings.OwnBatchLimit, membership.GetDefaultSettings().OwnBatchLimit)
+	minLimit := min(context.Study.Settings.OwnBatchLimit, membership.GetDefaultSettings("exact").OwnBatchLimit)
 	quota := context.Membership.Hospitals[account.Gateway.GetHospital()].Quota
 	return max(account.GetBudget(context), minLimit, 1+quota/membership.MaxBatchSize)
 }

@@ -22,7 +22,7 @@ func TestMembersReduceTheStoredBatchesButNotTheSlots(t *testing.T) {
 		context := &round.Context{
 			Committee:  &identity.Committee{Keys: make([]identity.PublicKey, validatorCount)},
 			Membership: &membership.Membership{Hospitals: hospitals},
-			Study:      &membership.Study{Settings: membership.GetDefaultSettings()},
+			Study:      &membership.Study{Settings: membership.GetDefaultSettings(membership.PrivacyExact)},
 		}
 		gateway := identity.HospitalIndex(validatorCount).GetGateway()
 		usage := custody.Account{Phase: protocol.PhaseSubmit, Gateway: gateway}.NewUsage(context)

@@ -170,7 +170,7 @@ func startLongOutage(t *testing.T, hospitalSize, batchLimit int) (*nodetest.Clus
 
 func TestRepeatedUploadsOfALargeHospitalFitItsBatchLimit(t *testing.T) {
 	t.Parallel()
-	cluster, own := startLongOutage(t, 20, membership.GetDefaultSettings().OwnBatchLimit)
+	cluster, own := startLongOutage(t, 20, membership.GetDefaultSettings(membership.PrivacyExact).OwnBatchLimit)
 	returning := own[1:]
 	for _, workstation := range returning {
 		workstation.StartUpload(workstation.Home)

@@ -26,8 +26,8 @@ type regression struct {
 
 func newRegression(t *testing.T, isWithoutNoise bool) *regression {
 	cluster := nodetest.NewClusterOfSize(t, 4, 1, featureCount, func(settings *membership.Settings) {
-		if isWithoutNoise {
-			settings.NoiseRatio = new(0.0)
+		if !isWithoutNoise {
+			settings.Privacy = ""
 		}
 	})
 	return &regression{cluster, rand.NewChaCha8([32]byte{})}

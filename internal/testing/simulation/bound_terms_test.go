@@ -45,7 +45,7 @@ func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
 		return toDuration(float64(sizeBytes) / (host.UsableShare * float64(bytesPerSecond)))
 	}
 	return boundTerms{
-		grace:     time.Duration(membership.GetDefaultSettings().GracePeriod),
+		grace:     time.Duration(membership.GetDefaultSettings(membership.PrivacyExact).GracePeriod),
 		ordering:  4*viewTimeout + threshold*(2*viewTimeout+100*time.Millisecond),
 		quota:     computeTransferTime(faultLimit * (mempool.QuotaBodyBytes + mempool.StandbyQuotaBodyBytes)),
 		repair:    repairDelay + computeTransferTime(headCount*modelBytes+wastedShardCount*shardBytes),
@@ -85,7 +85,7 @@ func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	}
 	// Check-in starts with one ordered step and ends with two. A quota is spent once in a round, so Q counts once.
 	const sealInterval = 5250 * time.Millisecond
-	settings := membership.GetDefaultSettings()
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	total := sealInterval + slow.grace + 3*slow.ordering + slow.getCloseBound() +
 		time.Duration(settings.CheckInTimeout+settings.SubmitTimeout)
 	if total > time.Duration(settings.RoundPeriod) {

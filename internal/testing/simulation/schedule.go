@@ -102,7 +102,7 @@ func (hospital *Hospital) isCorrect() bool {
 
 // NewSchedule returns a schedule of one round without any fault.
 func NewSchedule(seed uint64, validatorCount int) *Schedule {
-	settings := membership.GetDefaultSettings()
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	settings.RoundPeriod, settings.RetainedRounds = 0, 2
 	settings.CheckInTimeout, settings.SubmitTimeout = membership.Duration(4*time.Second),
 		membership.Duration(4*time.Second)

@@ -22,7 +22,6 @@ func GenerateStudySchedule(seed uint64, validatorCount int) *Schedule {
 	schedule := GenerateSchedule(seed, validatorCount)
 	schedule.Settings.ServerOptimizer = string(model.FedAdam)
 	schedule.Settings.Metrics = studyMetricName + ":0:1"
-	schedule.Settings.NoiseRatio = new(0.0)
 	schedule.RoundCount = max(schedule.RoundCount, 5)
 	schedule.RollsBackModel = len(schedule.Changes) == 0
 	return schedule

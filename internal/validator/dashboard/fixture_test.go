@@ -63,7 +63,7 @@ type testLedger struct {
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
 	ledger := &testLedger{log: logstore.New(memorystore.New()), models: make([]protocol.RetainedModel, 1)}
-	ledger.members.Settings = membership.GetDefaultSettings()
+	ledger.members.Settings = membership.GetDefaultSettings(membership.PrivacyExact)
 	ledger.status = protocol.Status{
 		Hospital: "hospital-0",
 		IsReady:  true,

@@ -177,7 +177,7 @@ def test_state_survives_a_restart_but_not_a_failed_round(tmp_path: Path) -> None
 def test_project_trains_as_a_command_and_keeps_its_state() -> None:
     Path("pyproject.toml").write_text(PROJECT)
     Path("client.py").write_text(STATEFUL_CLIENT)
-    flags = ["--model=model", "--output=trained", "--rounds=2", "--set=norm_limit=16", "--set=noise_ratio=0"]
+    flags = ["--model=model", "--output=trained", "--rounds=2", "--set=norm_limit=16"]
     command = [sys.executable, "-m", "fedledger.flower"]
     subprocess.run(["fedledger", "demo", *flags, "--", *command], check=True, timeout=180)
     # client_fn is called for evaluate and then for fit, so the two fits have the counts 2 and 4.

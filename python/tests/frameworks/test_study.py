@@ -77,7 +77,7 @@ def test_server_optimizer_matches_flower(
     """`gain` bounds the change of a step for a unit change of the mean updates (docs/studies.md)."""
     initial = np.random.default_rng(9).normal(0, 0.01, 5000).astype(dtype)
     fedledger.save_model({"weight": initial}, tmp_path / "model")
-    flags = [f"--set={setting}" for setting in ["noise_ratio=0", "norm_limit=1", *settings.split()]]
+    flags = [f"--set={setting}" for setting in ["norm_limit=1", *settings.split()]]
     with (
         ThreadPoolExecutor(WORKSTATION_COUNT) as executor,
         run_consortium(tmp_path / "model", f"--rounds={ROUND_COUNT + 1}", *flags) as directories,

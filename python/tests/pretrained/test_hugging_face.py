@@ -32,7 +32,7 @@ for task in fedledger.receive_tasks():
 def test_published_file_trains_unchanged(repository: str, embedding_name: str, tmp_path: Path) -> None:
     model_path = hf_hub_download(repository, "model.safetensors")
     command = [sys.executable, "-c", TRAINER_SCRIPT, hf_hub_download(repository, "config.json")]
-    flags = [f"--model={model_path}", f"--output={tmp_path / 'trained'}", "--rounds=1", "--set=noise_ratio=0"]
+    flags = [f"--model={model_path}", f"--output={tmp_path / 'trained'}", "--rounds=1"]
     subprocess.run(["fedledger", "demo", *flags, "--", *command], check=True, timeout=600)
     initial, trained = fedledger.load_arrays(model_path), fedledger.load_arrays(tmp_path / "trained")
     (tmp_path / "trained").unlink()

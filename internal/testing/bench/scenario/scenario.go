@@ -125,7 +125,7 @@ func (scenario *Scenario) Format() ([]byte, error) {
 
 // GetSettings returns the product's defaults with back-to-back rounds, the two deadlines and the overrides.
 func (scenario *Scenario) GetSettings() (membership.Settings, error) {
-	settings := membership.GetDefaultSettings()
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	settings.RoundPeriod = 0
 	settings.CheckInTimeout = membership.Duration(scenario.CheckInTimeout.GetDuration())
 	settings.SubmitTimeout = membership.Duration(scenario.SubmitTimeout.GetDuration())

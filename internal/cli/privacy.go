@@ -1,0 +1,7 @@
+package cli
+
+import "tavora.example/fedledger/internal/membership"
+
+func describePrivacy(privacy membership.Privacy) string {
+	return string(privacy) + ": " + privacy.GetConsequence()
+}

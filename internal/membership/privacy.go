@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Privacy names a privacy policy. It is empty in the settings of protocols 1 to 4, which have NoiseRatio instead.
+type Privacy string
+
+// Values of Privacy.
+const (
+	// PrivacyUndecided pauses training. Only the upgrade of a ledger that added noise stores it.
+	PrivacyUndecided Privacy = "undecided"
+	PrivacyExact     Privacy = "exact"
+	PrivacyCohort    Privacy = "cohort"
+)
+
+// privacyDifferential is reserved for the policy with differential privacy.
+const privacyDifferential Privacy = "differential"
+
+// GetConsequence states what privacy protects and what it does not.
+func (privacy Privacy) GetConsequence() string {
+	switch privacy {
+	case PrivacyExact:
+		return "hospitals learn the exact weighted mean of each round; those that compare two rounds can recover " +
+			"one workstation's update"
+	case PrivacyCohort:
+		return "hospitals learn exact weighted means, always of the same workstations; a round aborts if one of " +
+			"them is absent"
+	default:
+		return "training is paused until a quorum approves 'fedledger governance propose settings privacy=exact' " +
+			"or 'privacy=cohort'"
+	}
+}
+
+// DescribePrivacyChoices returns one line for each policy that founders can choose.
+func DescribePrivacyChoices() string {
+	return "  privacy=exact   " + PrivacyExact.GetConsequence() + "\n" +
+		"  privacy=cohort  " + PrivacyCohort.GetConsequence() + "; it requires norm_limit"
+}
+
+// CheckIsChoice accepts the policies that hospitals can choose.
+func (privacy Privacy) CheckIsChoice() error {
+	switch privacy {
+	case PrivacyExact, PrivacyCohort:
+		return nil
+	case privacyDifferential:
+		return errors.New(`privacy is "differential", which this version does not implement; expected exact or cohort`)
+	default:
+		return fmt.Errorf("privacy is %q, expected exact or cohort", string(privacy))
+	}
+}
+
+// isBeforePrivacyPolicies reports that settings are those of protocols 1 to 4.
+func (settings *Settings) isBeforePrivacyPolicies() bool { return settings.Privacy == "" }
+
+// GetPrivacy returns the policy or, for the settings of protocols 1 to 4, the one that the upgrade gives them.
+func (settings *Settings) GetPrivacy() Privacy {
+	switch {
+	case !settings.isBeforePrivacyPolicies():
+		return settings.Privacy
+	case settings.getNoiseRatio() == 0:
+		return PrivacyExact
+	default:
+		return PrivacyUndecided
+	}
+}
+
+// checkPrivacyValues is the part of Update that concerns the policy.
+func (settings *Settings) checkPrivacyValues(values map[string]string) error {
+	if settings.isBeforePrivacyPolicies() {
+		return nil
+	}
+	if _, isSet := values["noise_ratio"]; isSet {
+		return errors.New("noise_ratio no longer exists, because updates get no noise; the setting privacy " +
+			"(exact or cohort) replaces it")
+	}
+	if text, isSet := values["privacy"]; isSet {
+		return Privacy(text).CheckIsChoice()
+	}
+	return nil
+}
+
+func (settings *Settings) validatePrivacy() error {
+	switch {
+	case settings.isBeforePrivacyPolicies():
+		return nil
+	case settings.NoiseRatio != nil:
+		return errors.New("noise_ratio is set beside privacy, which replaces it")
+	case settings.Privacy == PrivacyUndecided:
+		return nil
+	case settings.Privacy == PrivacyCohort && settings.NormLimit == 0:
+		return errors.New("privacy=cohort requires norm_limit, because an adaptive limit would clip an update by a " +
+			"factor that hospitals can move")
+	default:
+		return settings.Privacy.CheckIsChoice()
+	}
+}
