@@ -19,8 +19,8 @@ const cacheVersion = 1
 
 // compatibleCacheVersions lists, by version, the earlier ones whose values it reads, so that an upgrade needs no
 // archived segment. A version belongs here only if each prefix that it has cached is valid under the current rules and
-// gives the same value. 3.1 cached no prefix with an upgrade to protocol 4 or an open investigation.
-var compatibleCacheVersions = map[string][]string{"audit-4.1": {"audit-3.1"}}
+// gives the same value. Neither cached a prefix with an upgrade to a later protocol, nor 3.1 an open investigation.
+var compatibleCacheVersions = map[string][]string{"audit-5.1": {"audit-4.1", "audit-3.1"}}
 
 // cache holds values that follow from a verified prefix of a log, by the root of that prefix. It belongs to the user
 // and is outside the copy, so that whoever supplies a copy cannot supply the verdict on it. Each value can be computed

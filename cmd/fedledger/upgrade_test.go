@@ -95,9 +95,17 @@ func TestStoredConsortiumOfVersion2(t *testing.T) {
 func TestStoredConsortiumOfVersion3(t *testing.T) {
 	t.Parallel()
 	if *shouldRecord {
-		runUpgradeScripts(t, "version-3.tar.xz", "", "found", "record-version-3")
+		runUpgradeScripts(t, "version-3.tar.xz", "", "found", "record-with-gateways")
 	}
-	runUpgradeScripts(t, "version-3.tar.xz", "", "stored-version-3")
+	runUpgradeScripts(t, "version-3.tar.xz", "", "stored-with-gateways")
+}
+
+func TestStoredConsortiumOfVersion4(t *testing.T) {
+	t.Parallel()
+	if *shouldRecord {
+		runUpgradeScripts(t, "version-4.tar.xz", "", "found", "record-with-gateways")
+	}
+	runUpgradeScripts(t, "version-4.tar.xz", "", "stored-with-gateways")
 }
 
 func TestRollingUpgrade(t *testing.T) {

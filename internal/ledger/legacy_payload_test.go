@@ -16,7 +16,7 @@ func TestExecutedLegacyPayloadNeitherBansItsAuthorNorBecomesPending(t *testing.T
 	target, author := cluster.nodes[0], cluster.nodes[1]
 	committee := target.state.committee
 	payload := author.signPayload(2, "legacy")
-	payload.Kind -= protocol.Version4KindOffset
+	payload.Kind -= protocol.KindsPerVersion
 	digest := payload.ComputeDigest(committee.Ledger)
 	payload.Signature = author.key.Sign(digest)
 	block := safety.NewBlock(committee, safety.NewRootHeader(0), 1,

@@ -9,12 +9,12 @@ import (
 // PayloadKind identifies the type of a payload's body.
 type PayloadKind uint8
 
-// Each protocol version has its own range of kinds.
+// Each protocol version has its own range of kinds. From version 3 on, equal offsets in a range have the same body.
 const (
 	firstVersion2Kind = 9
 	firstVersion3Kind = 32
-	// Version4KindOffset is added to a kind of protocol 3 to give the kind of protocol 4 with the same body.
-	Version4KindOffset = 32
+	// KindsPerVersion is the length of a range from version 3 on.
+	KindsPerVersion = 32
 )
 
 // IsLegacy reports whether kind is one of an earlier protocol version. No validator votes for those, and they have an
@@ -29,10 +29,13 @@ func (kind PayloadKind) GetVersion() int {
 	case kind < firstVersion3Kind:
 		return 2
 	case kind.IsLegacy():
-		return 3
+		return 3 + int(kind-firstVersion3Kind)/KindsPerVersion
 	}
 	return wire.Version
 }
+
+// GetCurrentKind returns the kind that has replaced kind, which must be one of version 3 or later.
+func (kind PayloadKind) GetCurrentKind() PayloadKind { return PayloadUpgrade + kind%KindsPerVersion }
 
 // FindLatestVersion returns the highest protocol version of payloads, or 0 if there are none.
 func FindLatestVersion(payloads []*Payload) (version int) {
@@ -47,7 +50,7 @@ type Upgrade struct{}
 
 // Payload kinds, with the type of their body.
 const (
-	PayloadUpgrade       PayloadKind = 64 + iota // Upgrade
+	PayloadUpgrade       PayloadKind = 96 + iota // Upgrade
 	PayloadCheckIns                              // CheckInCertificate
 	PayloadRosterNotice                          // Notice
 	PayloadBatch                                 // BatchCertificate

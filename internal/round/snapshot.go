@@ -13,12 +13,12 @@ import (
 )
 
 // SnapshotVersion is the version of the snapshot format on disk and on the wire.
-const SnapshotVersion = 4
+const SnapshotVersion = 5
 
 // Snapshot is the whole state at a round boundary. The round_open entry that follows it holds its digest,
 // so any checkpoint of that entry certifies it. It must decode the results of migration.ConvertSnapshot, so the zero
 // value of a new field is its value after the upgrade. A new field is omitted when zero, because this type also encodes
-// the snapshots of protocol 3.
+// the snapshots of protocols 3 and 4.
 type Snapshot struct {
 	Version int
 	// legacyBytes is the encoding of a snapshot of an earlier version, which this type need not reproduce.
@@ -81,7 +81,7 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	}
 	if migration.IsLegacyVersion(snapshot.Version) {
 		snapshot.legacyBytes = data
-	} else if snapshot.Version != SnapshotVersion && !snapshot.IsProtocol3() {
+	} else if snapshot.Version < 1 || snapshot.Version > SnapshotVersion {
 		return nil, fmt.Errorf("snapshot version is %d, expected 1 to %d", snapshot.Version, SnapshotVersion)
 	}
 	return snapshot, nil

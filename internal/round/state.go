@@ -103,9 +103,9 @@ const (
 // Open starts the round that follows snapshot, and returns its round_open entry.
 func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	state, entry = newState(snapshot)
-	if snapshot.IsProtocol3() {
+	if snapshot.Version > migration.LastVersion && snapshot.Version < SnapshotVersion {
 		executed, _ := newState(snapshot)
-		state.migrated = protocol3Round{executed}
+		state.migrated = earlierRound{executed}
 		state.Investigation = nil
 	}
 	return state, entry
@@ -121,7 +121,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,
 	}
-	if snapshot.Version == SnapshotVersion {
+	if snapshot.Version >= 4 {
 		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)
 	}
 	state = &State{

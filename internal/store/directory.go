@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,7 +39,7 @@ func (disk *Disk) upgradeFormatVersion() error {
 // checkFormatVersion requires that this program can read the store in directory.
 func checkFormatVersion(files vfs.FS, directory string) error {
 	version, err := readFormatVersion(files, directory)
-	if err == nil && version != "1" && version != "2" && version != "3" && version != FormatVersion {
+	if err == nil && !slices.Contains([]string{"1", "2", "3", "4", FormatVersion}, version) {
 		return fmt.Errorf("%s has format version %q, expected %q",
 			files.PathJoin(directory, formatFileName), version, FormatVersion)
 	}

@@ -182,7 +182,7 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 	upgradeIndex := findEntry(entries, `{"type":"upgrade"`)
 	recordedCount := upgradeIndex
 	// No recorded investigation fails, so this entry is the first of the upgrade.
-	if upgradeIndex > 0 && recording.Charter.Version == 3 && failedInvestigation.Match(entries[upgradeIndex-1]) {
+	if upgradeIndex > 0 && recording.Charter.Version >= 3 && failedInvestigation.Match(entries[upgradeIndex-1]) {
 		recordedCount--
 	}
 	if recordedCount < logSize ||
@@ -214,8 +214,11 @@ func checkInterruptedRound(t *testing.T, before, after [][]byte) {
 	})
 	number := requireValue(auditlog.ParseEntry[auditlog.Upgrade](after[0], auditlog.TypeUpgrade)).Round
 	roundEntries := before[findEntry(before, `{"type":"round_open","round":%d,`, number):]
-	if findEntry(after, `{"type":"round_open","round":%d,`, number) == 1 &&
-		findEntry(roundEntries, `{"type":"roster"`) < 0 {
+	isReopened := findEntry(after, `{"type":"round_open","round":%d,`, number) == 1
+	// From protocol 4 on, the recorded removal waits for the end of an investigation.
+	isEndedForRemoval := findEntry(after, `{"type":"round_result","round":%d,"outcome":"aborted",`, number) == 1 &&
+		findEntry(after, `{"type":"decision","round":%d,"proposal":2,"outcome":"applied"`, number) == 2
+	if (isReopened || isEndedForRemoval) && findEntry(roundEntries, `{"type":"roster"`) < 0 {
 		return
 	}
 	creditCount := bytes.Count(bytes.Join(roundEntries, nil), []byte(`{"type":"contribution"`))

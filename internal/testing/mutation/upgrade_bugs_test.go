@@ -36,7 +36,7 @@ var upgradeBugs = []bug{{
 	original: "state.Governance.UseProtocol3Rules()", replacement: "",
 	detectors: []string{"round/migration.TestRecordedBlocksGiveTheirLog"},
 }, {
-	name: "a round of protocol 3 with check-ins opens again", file: "round/protocol3.go",
+	name: "a round of protocol 3 with check-ins opens again", file: "round/earlier_protocols.go",
 	original: "len(state.CheckIns) > 0", replacement: "false",
 	detectors: []string{"round/migration.TestUpgradeFromEachStop"},
 }, {

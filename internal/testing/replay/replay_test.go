@@ -104,6 +104,11 @@ func TestStoredLedgerOfProtocol3GivesItsLog(t *testing.T) {
 	checkStoredLedger(t, "testdata/version3/ledger.cbor", "testdata/version3/log.jsonl")
 }
 
+// These files are those of commit 1aee754, and are never recorded again.
+func TestStoredLedgerOfProtocol4GivesItsLog(t *testing.T) {
+	checkStoredLedger(t, "testdata/version4/ledger.cbor", "testdata/version4/log.jsonl")
+}
+
 func checkStoredLedger(t *testing.T, ledgerPath, logPath string) {
 	replica := newReplica(nodetest.Decode[storedLedger](readFile(t, ledgerPath)))
 	expected := strings.Split(strings.TrimSuffix(string(readFile(t, logPath)), "\n"), "\n")

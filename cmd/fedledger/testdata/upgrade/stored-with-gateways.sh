@@ -1,4 +1,4 @@
-# Opens what record-version-3.sh stored. South and east then start again from their backups, one at a time.
+# Opens what record-with-gateways.sh stored. South and east then start again from their backups, one at a time.
 export XDG_CACHE_HOME=$PWD/cache
 tar -xJf "$ARCHIVE" --no-same-owner
 cp log/entries.jsonl old-entries.jsonl

@@ -1,4 +1,4 @@
-# Writes $ARCHIVE with 275925f: a member, a standby, two mask layers, a server optimizer, a proposed model, an open
+# Writes $ARCHIVE with protocol 3 or 4: a member, a standby, two mask layers, a server optimizer, a proposed model, an open
 # proposal, a sealed segment and backups. All processes are killed in the submit phase, after the first receipts.
 fedledger() { "$OLD_BINARY" "$@"; }
 voters=(north south east)
