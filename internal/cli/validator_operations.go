@@ -72,6 +72,10 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		if len(round.Waits) > 0 {
 			wait := round.Waits[0]
 			longestWait = fmt.Sprintf("%.1f s for %q: %s", wait.Duration.Seconds(), wait.Hospital, wait.Step)
+			if wait.Step == protocol.StepQuorum {
+				longestWait = fmt.Sprintf("%.1f s for a quorum; silent: %q",
+					wait.Duration.Seconds(), wait.SilentHospitals)
+			}
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%s\n", round.Round, cmp.Or(round.Outcome, "-"),
 			round.EligibleCount, round.RosterCount, round.CreditedCount, longestWait)

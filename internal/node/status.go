@@ -11,6 +11,7 @@ import (
 // updateStatistics notes the events that are not on the ledger.
 func (node *Node) updateStatistics() {
 	node.participations.Update(node.state.Committee, false)
+	node.recorder.WatchQuorum()
 	if roles := node.roleManager.roles; roles != nil && roles.timer != nil {
 		node.recorder.RecordTimer(roles.phase, roles.timer.GetDueTime())
 	}

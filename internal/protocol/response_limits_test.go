@@ -50,6 +50,7 @@ func TestLargestHonestResponsesAreWithinTheLimits(t *testing.T) {
 	const epochCount, statusRoundCount = 5000, 144
 	peer := protocol.PeerHealth{Standby: &protocol.StandbyHealth{}}
 	statistics := protocol.RoundStatistics{Waits: make([]protocol.Wait, len(protocol.Steps))}
+	statistics.Waits[0].SilentHospitals = make([]string, membership.MaxValidators)
 	for operation, response := range map[protocol.Operation]protocol.Response{
 		protocol.GetGovernance: {Overview: newLargestOverview()},
 		protocol.GetEntries:    {Entries: make([][]byte, protocol.MaxEntriesPerResponse)},

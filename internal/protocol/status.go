@@ -175,11 +175,13 @@ type RoundStatistics struct {
 	StealRatio float64 `json:"steal_ratio,omitempty"`
 }
 
-// Wait is the time for which a round waited for one hospital.
+// Wait is the time for which a round waited for one hospital, or for a quorum.
 type Wait struct {
 	Step     Step          `json:"step"`
 	Hospital string        `json:"hospital"`
 	Duration time.Duration `json:"duration_ns"`
+	// SilentHospitals replaces Hospital for StepQuorum. It is empty if validators sent heartbeats, but no votes.
+	SilentHospitals []string `json:"silent_hospitals,omitempty"`
 }
 
 // Step says what a round waited for.
@@ -196,7 +198,9 @@ const (
 	StepDropout Step = "dropout"
 	// StepLeader names a leader that was replaced, with the time without a block.
 	StepLeader Step = "leader"
+	// StepQuorum is the time in which this validator had no quorum. The other steps exclude it.
+	StepQuorum Step = "quorum"
 )
 
 // Steps lists all values of Step.
-var Steps = []Step{StepCheckIn, StepUpload, StepResultVote, StepAbsence, StepDropout, StepLeader}
+var Steps = []Step{StepCheckIn, StepUpload, StepResultVote, StepAbsence, StepDropout, StepLeader, StepQuorum}

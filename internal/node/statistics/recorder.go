@@ -41,6 +41,9 @@ type Recorder struct {
 	records   []*record
 	phase     *phaseProgress
 	blockWait blockWait
+	outages   outageTracker
+	// watchedAt is the time of the last update of outages.
+	watchedAt time.Time
 	// idsByHospital caches listWorkstationIDs for the round in progress.
 	idsByHospital map[string][]uint32
 }
@@ -112,6 +115,8 @@ func (recorder *Recorder) OpenRound(state *round.State) {
 	recorder.phase = newPhaseProgress(state)
 	// A snapshot opens a round without a block, and the index of the awaited leader may be from another committee.
 	recorder.blockWait = blockWait{}
+	recorder.outages = outageTracker{}
+	recorder.watchedAt = opened.OpenedAt
 }
 
 // RecordBlock notes what the last executed block has changed.

@@ -76,7 +76,7 @@ func (recorder *Recorder) watchBusyGateways() {
 
 // watchPendingPayloads starts the wait for a block. No leader is to blame for the time without a quorum.
 func (recorder *Recorder) watchPendingPayloads() {
-	if !recorder.config.Peers.HasQuorum(recorder.state.Committee) {
+	if recorder.outages.ongoing != nil {
 		recorder.blockWait = blockWait{}
 	} else if recorder.blockWait.since.IsZero() {
 		if status := recorder.config.GetLedgerStatus(); status.PendingCount > 0 {
@@ -90,8 +90,16 @@ func (recorder *Recorder) recordWaits(ledgerStatus ledger.Status, now time.Time)
 	state := recorder.state
 	ended := recorder.blockWait
 	recorder.blockWait = blockWait{}
-	if !ended.since.IsZero() && ledgerStatus.Leader != ended.ledgerStatus.Leader {
-		recorder.addWait(protocol.StepLeader, ended.ledgerStatus.Leader, now.Sub(ended.since))
+	recorder.updateOutage(true)
+	viewCount := time.Duration(max(1, ledgerStatus.ViewChangeCount-ended.ledgerStatus.ViewChangeCount))
+	switch {
+	case ended.since.IsZero():
+	case recorder.outages.measureWait(ended.since, now)/viewCount > maxViewDuration:
+		recorder.outages.beginOutage(ended.since)
+		recorder.extendOutage(now)
+		recorder.outages.ongoing = nil
+	case ledgerStatus.Leader != ended.ledgerStatus.Leader:
+		recorder.addWait(protocol.StepLeader, ended.ledgerStatus.Leader, ended.since, now)
 	}
 	recorder.phase.updateCounts(state, now)
 	if state.Phase != recorder.phase.phase || state.Result != nil {
@@ -117,36 +125,41 @@ func (recorder *Recorder) addPhaseWaits(now time.Time) {
 	var dueAt time.Time
 	switch {
 	case progress.phase == protocol.PhaseCheckIn:
-		recorder.addWait(protocol.StepCheckIn, slowest, lastAt.Sub(medianAt))
+		recorder.addWait(protocol.StepCheckIn, slowest, medianAt, lastAt)
 		missingStep = protocol.StepAbsence
 		dueAt = record.CheckInDueAt
 	case progress.phase == protocol.PhaseRecovery:
-		recorder.addWait(protocol.StepResultVote, slowest, lastAt.Sub(medianAt))
+		recorder.addWait(protocol.StepResultVote, slowest, medianAt, lastAt)
 	case recorder.state.Study.Settings.RoundPeriod == 0:
-		recorder.addWait(protocol.StepUpload, slowest, lastAt.Sub(medianAt))
+		recorder.addWait(protocol.StepUpload, slowest, medianAt, lastAt)
 		missingStep = protocol.StepDropout
 		dueAt = record.SubmitDueAt
 	default:
 		// With a round_period, uploads stay open until the deadline however fast everybody is.
-		overrun := lastAt.Sub(cmp.Or(record.SubmitDueAt, now))
-		recorder.addWait(protocol.StepUpload, slowest, min(overrun, lastAt.Sub(medianAt)))
+		recorder.addWait(protocol.StepUpload, slowest, getLater(medianAt, cmp.Or(record.SubmitDueAt, now)), lastAt)
 	}
 	if maxMissingCount := slices.Max(progress.missingCounts); maxMissingCount > 0 && !dueAt.IsZero() {
-		recorder.addWait(missingStep, slices.Index(progress.missingCounts, maxMissingCount), dueAt.Sub(lastAt))
+		recorder.addWait(missingStep, slices.Index(progress.missingCounts, maxMissingCount), lastAt, dueAt)
 	}
 }
 
-// addWait keeps the longest wait of each step.
-func (recorder *Recorder) addWait(step protocol.Step, hospitalIndex int, duration time.Duration) {
+// addWait attributes the time from start to end to a hospital, as far as this validator had a quorum.
+func (recorder *Recorder) addWait(step protocol.Step, hospitalIndex int, start, end time.Time) {
+	recorder.setWait(protocol.Wait{
+		Step: step, Hospital: recorder.state.Membership.Hospitals[hospitalIndex].Name,
+		Duration: recorder.outages.measureWait(start, end),
+	})
+}
+
+// setWait keeps the longest wait of each step.
+func (recorder *Recorder) setWait(wait protocol.Wait) {
 	record := recorder.getCurrentRecord()
-	isSameStep := func(wait protocol.Wait) bool { return wait.Step == step }
+	isSameStep := func(other protocol.Wait) bool { return other.Step == wait.Step }
 	index := slices.IndexFunc(record.Waits, isSameStep)
-	if duration < minWaitDuration || index >= 0 && duration < record.Waits[index].Duration {
+	if wait.Duration < minWaitDuration || index >= 0 && wait.Duration < record.Waits[index].Duration {
 		return
 	}
-	name := recorder.state.Membership.Hospitals[hospitalIndex].Name
-	record.Waits = append(slices.DeleteFunc(record.Waits, isSameStep),
-		protocol.Wait{Step: step, Hospital: name, Duration: duration})
+	record.Waits = append(slices.DeleteFunc(record.Waits, isSameStep), wait)
 	slices.SortStableFunc(record.Waits, func(left, right protocol.Wait) int {
 		return cmp.Compare(right.Duration, left.Duration)
 	})

@@ -1,6 +1,7 @@
 package statistics_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -138,4 +139,96 @@ func TestRecordNamesReplacedLeader(t *testing.T) {
 	cluster.Upload(cluster.Workstations[2:]...)
 	requireWaits(t, cluster,
 		protocol.Wait{Step: protocol.StepLeader, Hospital: "hospital-0", Duration: cluster.GetTime().Sub(stoppedAt)})
+}
+
+// requireOutage requires that validator attributes about duration of round 1 to an outage of silentHospitals, and at
+// most maxOtherWait to any other step.
+func requireOutage(
+	t *testing.T, validator *nodetest.Validator, duration, maxOtherWait time.Duration, silentHospitals ...string,
+) {
+	t.Helper()
+	waits := validator.Node.GetStatus().Rounds[0].Waits
+	if len(waits) == 0 || waits[0].Step != protocol.StepQuorum || (waits[0].Duration-duration).Abs() > 6*time.Second ||
+		!slices.Equal(waits[0].SilentHospitals, silentHospitals) || len(waits) > 1 && waits[1].Duration > maxOtherWait {
+		t.Errorf("validator %d has the waits %v, expected %v without a quorum for %q, and no other above %v",
+			validator.Index, waits, duration, silentHospitals, maxOtherWait)
+	}
+}
+
+func waitForRound2(cluster *nodetest.Cluster) {
+	cluster.WaitForAll("round 2", func(validator *nodetest.Validator) bool {
+		return validator.Node.GetStatus().Round == 2
+	})
+}
+
+func TestStallWithoutAQuorumNamesTheSilentValidators(t *testing.T) {
+	const outageDuration, submitTimeout = 35 * time.Second, 10 * time.Second
+	isSilent := func(index int) bool { return index >= 4 }
+	for name, interrupt := range map[string]func(*nodetest.Envelope){
+		"partition": func(envelope *nodetest.Envelope) {
+			envelope.IsDropped = isSilent(envelope.From) != isSilent(envelope.To)
+		},
+		"only receiving": func(envelope *nodetest.Envelope) { envelope.IsDropped = isSilent(envelope.From) },
+		"only sending":   func(envelope *nodetest.Envelope) { envelope.IsDropped = isSilent(envelope.To) },
+	} {
+		for _, dropoutCount := range []int{0, 1} {
+			t.Run(fmt.Sprintf("%s/dropoutCount=%d", name, dropoutCount), func(t *testing.T) {
+				cluster := newCluster(t, func(settings *membership.Settings) {
+					settings.SubmitTimeout = membership.Duration(submitTimeout)
+				})
+				cluster.CheckIn(cluster.Workstations...)
+				cluster.Mask(cluster.Workstations...)
+				cluster.Upload(cluster.Workstations[4:]...)
+				cluster.Intercept = interrupt
+				for _, workstation := range cluster.Workstations[dropoutCount:4] {
+					workstation.StartUpload(workstation.Home)
+				}
+				cluster.RunFor(outageDuration)
+				cluster.Intercept = nil
+				waitForRound2(cluster)
+				maxOtherWait := time.Duration(dropoutCount) * submitTimeout
+				requireOutage(t, cluster.Validators[1], outageDuration, maxOtherWait,
+					"hospital-4", "hospital-5", "hospital-6")
+			})
+		}
+	}
+}
+
+func TestValidatorThatIsCutOffNamesOnlyItself(t *testing.T) {
+	const outageDuration = 20 * time.Second
+	cluster := newCluster(t, func(settings *membership.Settings) {
+		settings.SubmitTimeout = membership.Duration(time.Minute)
+	})
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == slowHospital || envelope.To == slowHospital
+	}
+	cluster.RunFor(outageDuration)
+	cluster.Intercept = nil
+	cluster.RunFor(5 * time.Second)
+	cluster.Upload(cluster.Workstations...)
+	waitForRound2(cluster)
+	requireOutage(t, cluster.Validators[slowHospital], outageDuration, 0, "hospital-6")
+	requireWaits(t, cluster)
+}
+
+// Validators whose disks hang send heartbeats, but no votes.
+func TestStallWithHeartbeatsBlamesNoHospital(t *testing.T) {
+	const outageDuration = 35 * time.Second
+	cluster := newCluster(t)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations[2:]...)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From >= 4 && envelope.Message.Kind != wire.KindPeerStatus &&
+			envelope.Message.Kind != wire.KindAcknowledgement
+	}
+	for _, workstation := range cluster.Workstations[:2] {
+		workstation.StartUpload(cluster.Validators[0])
+	}
+	cluster.RunFor(outageDuration)
+	cluster.Intercept = nil
+	waitForRound2(cluster)
+	requireOutage(t, cluster.Validators[1], outageDuration, 0)
 }

@@ -46,6 +46,19 @@ var conditionTests = map[string]struct {
 			"#waits tbody tr:nth-child(2)": "hospital-2absent workstations2.0 s",
 		},
 	},
+	"a round has stalled without a quorum": {
+		func(ledger *testLedger) {
+			ledger.endRound(auditlog.OutcomePublished, 0)
+			ledger.status.Rounds[0].Waits = []protocol.Wait{{
+				Step: protocol.StepQuorum, Duration: 35 * time.Second,
+				SilentHospitals: []string{markupName, "hospital-5"},
+			}}
+		},
+		map[string]string{
+			"#last-wait":      "Waited 35.0 s for a quorum: " + markupName + ", hospital-5 were out of contact.",
+			"#waits tbody tr": markupName + ", hospital-5no quorum35.0 s",
+		},
+	},
 	"workstations of other hospitals drop out": {
 		func(ledger *testLedger) {
 			ledger.uncreditedStates = map[int]statistics.WorkstationState{6: statistics.StateAbsent}

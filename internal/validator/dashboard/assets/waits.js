@@ -4,8 +4,17 @@ import { createElement, createHospitalName, formatDuration, setContent, setTable
 
 const stepLabels = {
   check_in: "slow check-ins", absence: "absent workstations", upload: "slow uploads", dropout: "dropouts",
-  result_vote: "slow result vote", leader: "replaced as leader",
+  result_vote: "slow result vote", leader: "replaced as leader", quorum: "no quorum",
 };
+
+const joinNames = (elements) => elements.flatMap((element, index) => index > 0 ? [", ", element] : [element]);
+
+function describeWait({ step, hospital, silent_hospitals: silentHospitals }) {
+  const createName = (name) => createElement("bdi", {}, name);
+  if (step !== "quorum") return [createName(hospital), `: ${stepLabels[step]}.`];
+  if (!silentHospitals) return ["a quorum: validators sent heartbeats, but too few voted."];
+  return ["a quorum: ", ...joinNames(silentHospitals.map(createName)), silentHospitals.length > 1 ? " were" : " was", " out of contact."];
+}
 
 /** Returns the waits of round, the longest first, or undefined unless this validator has followed all of it. */
 function findWaits({ status, timings }, round) {
@@ -16,7 +25,7 @@ function findWaits({ status, timings }, round) {
 /** Returns a line for each of the maxCount longest waits of round. */
 export function describeWaits(state, round, maxCount) {
   return (findWaits(state, round) ?? []).slice(0, maxCount).map((wait) => createElement("div", {},
-    `Waited ${formatDuration(wait.duration_ns / 1e9)} for `, createElement("bdi", {}, wait.hospital), `: ${stepLabels[wait.step]}.`));
+    `Waited ${formatDuration(wait.duration_ns / 1e9)} for `, ...describeWait(wait)));
 }
 
 export function renderWaits(state) {
@@ -27,7 +36,8 @@ export function renderWaits(state) {
   setContent("waits-title", round ? `Waits in round ${round}` : "Waits");
   setContent("waits-note", !waits ? "known for the last 31 rounds that this validator followed" : waits.length ? "" : "none of 0.25 s or more");
   setTable("waits", waits ?? [], [
-    ["Hospital", (wait) => createHospitalName(wait.hospital, state), "name"],
+    ["Hospital", (wait) => wait.hospital ? createHospitalName(wait.hospital, state)
+      : wait.silent_hospitals ? joinNames(wait.silent_hospitals.map((name) => createHospitalName(name, state))) : "unknown", "name"],
     ["Step", (wait) => stepLabels[wait.step]],
     ["Waited", (wait) => formatDuration(wait.duration_ns / 1e9), "number"],
   ]);
