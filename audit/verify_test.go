@@ -80,7 +80,7 @@ func TestDamagedDirectory(t *testing.T) {
 		},
 		"repeated signature": {
 			checkpointFileName, []byte(checkpoint[:lastSignatureStart] + firstSignature + "\n"), ErrTampered,
-			"3 validators signed",
+			"several signature lines",
 		},
 		"other ledger": {
 			checkpointFileName, []byte(newTestLog(newTestGenesis(4)).signCheckpoint()), ErrOtherLedger, "genesis file",

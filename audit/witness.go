@@ -17,6 +17,9 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 )
 
+// maxWitnessClockLead is how far a witness's clock may be ahead of the local one.
+const maxWitnessClockLead = 5 * time.Minute
+
 // witnessedFile is the content of witnessed.json.
 type witnessedFile struct {
 	// CosignedCheckpoint is a C2SP checkpoint without extension lines, signed by the submitter and the witnesses.
@@ -47,6 +50,8 @@ type witnessRequirement struct {
 	quorum         *policyNode
 	// size is the number of entries that recent cosignatures cover under the policy.
 	size int64
+	// timestampErrors names each cosignature that is not recent because it is dated in the future.
+	timestampErrors []error
 }
 
 // RequireWitnesses returns a root of trust with which Sync, Verify and the operations that include it also require the
@@ -73,7 +78,9 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 			}
 			cosigners = append(cosigners, witness.name)
 			witnessed.cosigners = append(witnessed.cosigners, witness)
-			if !signedAt.Before(requirement.notBefore) {
+			if err := witness.checkTimestamp(signedAt); err != nil {
+				requirement.timestampErrors = append(requirement.timestampErrors, err)
+			} else if !signedAt.Before(requirement.notBefore) {
 				cosignedSizes[witness] = max(cosignedSizes[witness], head.Size)
 			}
 		}
@@ -115,12 +122,23 @@ func formatWitnessText(head auditlog.Head) string {
 
 // verifyCosignature returns the witness's signature of head in signedNote, and its timestamp.
 func (node *policyNode) verifyCosignature(head auditlog.Head, signedNote string) (note.Signature, time.Time, error) {
-	opened, err := note.Open([]byte(signedNote), note.VerifierList(node.verifier))
+	opened, err := auditlog.OpenNote(signedNote, node.verifier)
 	if err != nil || opened.Text != formatWitnessText(head) {
 		return note.Signature{}, time.Time{}, errors.New("no cosignature verifies under its key in the policy")
 	}
 	signedAt, err := cosignature.CoSigV1Timestamp(opened.Sigs[0])
 	return opened.Sigs[0], signedAt, err
+}
+
+// checkTimestamp refuses a time in the future, with which one cosignature would count as recent until then.
+func (node *policyNode) checkTimestamp(signedAt time.Time) error {
+	// The timestamp is unsigned, and its largest values overflow the comparisons of package time.
+	unixSeconds, now := uint64(signedAt.Unix()), time.Now()
+	if unixSeconds > uint64(now.Add(maxWitnessClockLead).Unix()) {
+		return fmt.Errorf("the cosignature of witness %s is dated %d s ahead of this machine's clock, expected at "+
+			"most %v; check both clocks", node.name, unixSeconds-uint64(now.Unix()), maxWitnessClockLead)
+	}
+	return nil
 }
 
 // isWitnessed reports whether the first size entries need no further cosignature.
@@ -134,8 +152,9 @@ func (requirement witnessRequirement) countWitnessedResults(results []roundEnd) 
 
 func (requirement witnessRequirement) checkRecentCosignatures() error {
 	if requirement.isRequired && requirement.size == 0 {
-		return fmt.Errorf("%w: the cosignatures since %s do not satisfy the witness policy; fetch current ones",
+		verdict := fmt.Errorf("%w: the cosignatures since %s do not satisfy the witness policy; fetch current ones",
 			ErrIncomplete, formatTime(requirement.notBefore))
+		return errors.Join(verdict, errors.Join(requirement.timestampErrors...))
 	}
 	return nil
 }

@@ -44,8 +44,11 @@ func (directory *logDirectory) requestCosignature(
 			return note.Signature{}, err
 		}
 		if status == http.StatusOK {
-			signature, _, err := witness.verifyCosignature(directory.head, signedNote+body)
-			return signature, err
+			signature, signedAt, err := witness.verifyCosignature(directory.head, signedNote+body)
+			if err != nil {
+				return note.Signature{}, err
+			}
+			return signature, witness.checkTimestamp(signedAt)
 		}
 		oldSize, err = witness.parseRefusal(status, body, oldSize, directory.head.Size)
 		if err != nil {

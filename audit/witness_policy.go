@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/url"
@@ -11,10 +10,15 @@ import (
 
 	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
+
+	"tavora.example/fedledger/internal/auditlog"
 )
 
 // maxWitnessCount keeps a checkpoint with all cosignatures below the 100 signature lines that package note accepts.
 const maxWitnessCount = 64
+
+// maxKeyNameBytes is the limit of C2SP tlog-cosignature.
+const maxKeyNameBytes = 255
 
 // WitnessPolicy names the witnesses that an auditor trusts, and which of them must cosign.
 type WitnessPolicy struct {
@@ -38,8 +42,12 @@ type policyNode struct {
 func ParseWitnessPolicy(data []byte) (*WitnessPolicy, error) {
 	parser := policyParser{nodes: map[string]*policyNode{}}
 	isSeparator := func(character rune) bool { return character == ' ' || character == '\t' }
+	isForbidden := func(character rune) bool { return character < ' ' && character != '\t' || character == '\x7f' }
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
 	for index, line := range strings.Split(text, "\n") {
+		if strings.ContainsFunc(line, isForbidden) {
+			return nil, fmt.Errorf("line %d is %.80q, expected no control character but tabs", index+1, line)
+		}
 		fields := strings.FieldsFunc(line, isSeparator)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
@@ -103,8 +111,14 @@ func (parser *policyParser) parseWitness(witness *policyNode, arguments []string
 	if !hasPrefix {
 		return fmt.Errorf("key %.200q does not match its ID, so it is mistyped or no cosignature key", arguments[0])
 	}
-	typedKey, _ := base64.StdEncoding.DecodeString(encodedKey) // The library has decoded it.
-	witness.publicKey = string(typedKey)
+	typedKey, err := auditlog.DecodeBase64(encodedKey)
+	if err != nil {
+		return fmt.Errorf("key of witness %.80q: %w", witness.name, err)
+	}
+	if length := len(witness.verifier.Name()); length > maxKeyNameBytes {
+		return fmt.Errorf("the key's name has %d bytes, expected at most %d", length, maxKeyNameBytes)
+	}
+	witness.publicKey = string(typedKey[1:]) // The library accepts two type bytes for one Ed25519 key.
 	// A cosignature does not cover the key's name, so one key under two names would count twice.
 	hasSameKey := func(other *policyNode) bool { return other.publicKey == witness.publicKey }
 	if slices.ContainsFunc(parser.witnesses, hasSameKey) {
@@ -138,7 +152,8 @@ func (parser *policyParser) parseGroup(group *policyNode, arguments []string) er
 	case "all":
 		group.threshold = len(group.members)
 	default:
-		group.threshold, _ = strconv.Atoi(arguments[0]) // Any other text gives a value out of range.
+		threshold, _ := strconv.ParseUint(arguments[0], 10, 16) // Any other text gives a value out of range.
+		group.threshold = int(threshold)
 	}
 	if group.threshold < 1 || group.threshold > len(group.members) {
 		return fmt.Errorf("threshold is %.80q, expected any, all, or 1 to %d", arguments[0], len(group.members))

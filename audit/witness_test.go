@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -22,14 +21,7 @@ import (
 )
 
 // deriveWitnessKey returns the same key for each call with one name.
-func deriveWitnessKey(t *testing.T, name string) (verifierKey string) {
-	publicKey := deriveKey(name).GetPublicKey()
-	verifierKey, err := note.NewEd25519VerifierKey(name, publicKey[:])
-	requireSuccess(t, err)
-	verifierKey, err = cosignature.VKeyToCosignatureV1(verifierKey)
-	requireSuccess(t, err)
-	return verifierKey
-}
+func deriveWitnessKey(t testing.TB, name string) (verifierKey string) { return renameWitnessKey(t, name, name) }
 
 // testCosigner is a note.Signer with a fixed clock.
 type testCosigner struct {
@@ -38,22 +30,16 @@ type testCosigner struct {
 }
 
 func (cosigner testCosigner) Sign(text []byte) ([]byte, error) {
-	seconds := cosigner.signedAt.Unix()
+	seconds := uint64(cosigner.signedAt.Unix())
 	message := fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", seconds, text)
 	signature := ed25519.Sign(deriveKey(cosigner.Name()).GetEd25519(), message)
-	return append(binary.BigEndian.AppendUint64(nil, uint64(seconds)), signature...), nil
+	return append(binary.BigEndian.AppendUint64(nil, seconds), signature...), nil
 }
 
 func getTestHour(hour int) time.Time { return testStartTime.Add(time.Duration(hour) * time.Hour) }
 
 func (log *testLog) cosignHead(t *testing.T, hour int, witness string) witnessedFile {
-	verifier, err := cosignature.NewVerifierForCosignatureV1(deriveWitnessKey(t, witness))
-	requireSuccess(t, err)
-	head, err := auditlog.ParseHead(log.signCheckpoint())
-	requireSuccess(t, err)
-	cosigned, err := note.Sign(&note.Note{Text: formatWitnessText(head)}, testCosigner{verifier, getTestHour(hour)})
-	requireSuccess(t, err)
-	return witnessedFile{string(cosigned), log.signCheckpoint(), log.epochs}
+	return log.cosignHeadAt(t, getTestHour(hour).Unix(), witness)
 }
 
 // newTwoOfThreePolicy has the witnesses a, b and c.

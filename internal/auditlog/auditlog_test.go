@@ -283,9 +283,14 @@ func FuzzVerifyProof(f *testing.F) {
 	f.Add(valid.Entry, valid.Text)
 	f.Add(valid.Entry, strings.Replace(valid.Text, "\n7\n", "\n9223372036854775807\n", 1))
 	f.Fuzz(func(t *testing.T, entry, text string) {
-		if index, head, err := verifier.VerifyProof(Proof{entry, text}); err == nil &&
-			(entry != valid.Entry || index != 6 || head.Size != 7) {
-			t.Fatalf("entry %q is accepted at index %d of %d", entry, index, head.Size)
+		if _, _, err := verifier.VerifyProof(Proof{entry, text}); err != nil {
+			return
+		}
+		// An accepted proof may add or reorder lines, but has no second encoding of any.
+		for line := range strings.Lines(valid.Text) {
+			if entry != valid.Entry || line != "\n" && strings.Count("\n"+text, "\n"+line) != 1 {
+				t.Fatalf("entry %q is accepted with the proof %q", entry, text)
+			}
 		}
 	})
 }

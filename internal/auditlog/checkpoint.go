@@ -130,7 +130,7 @@ func (committee signingCommittee) parseCheckpoint(checkpoint string) (Head, []id
 	for index, verifier := range committee.noteVerifiers {
 		collectors[index] = signatureCollector{verifier, identity.ValidatorIndex(index), &attestations}
 	}
-	opened, err := note.Open([]byte(checkpoint), note.VerifierList(collectors...))
+	opened, err := OpenNote(checkpoint, collectors...)
 	if err != nil {
 		return Head{}, nil, fmt.Errorf("%w: %w", ErrInvalidCheckpoint, err)
 	}

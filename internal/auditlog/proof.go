@@ -88,8 +88,11 @@ func parseProofHeader(header string) (index int64, path tlog.RecordProof, err er
 	if firstLine != proofHeader {
 		return 0, nil, fmt.Errorf("first line is %.80q, expected %q", firstLine, proofHeader)
 	}
-	if strings.HasPrefix(rest, extraPrefix) {
-		_, rest, _ = strings.Cut(rest, "\n")
+	if extra, hasExtra := strings.CutPrefix(rest, extraPrefix); hasExtra {
+		extra, rest, _ = strings.Cut(extra, "\n")
+		if _, err := DecodeBase64(extra); err != nil {
+			return 0, nil, fmt.Errorf("extra line: %w", err)
+		}
 	}
 	indexLine, rest, _ := strings.Cut(rest, "\n")
 	index, _ = strconv.ParseInt(strings.TrimPrefix(indexLine, indexPrefix), 10, 64)
@@ -97,11 +100,12 @@ func parseProofHeader(header string) (index int64, path tlog.RecordProof, err er
 		return 0, nil, fmt.Errorf("index line is %.80q, expected %sNUMBER", indexLine, indexPrefix)
 	}
 	for line := range strings.Lines(rest) {
-		hash, err := tlog.ParseHash(strings.TrimSuffix(line, "\n"))
-		if err != nil {
-			return 0, nil, fmt.Errorf("hash %d: %w", len(path), err)
+		hash, _ := DecodeBase64(strings.TrimSuffix(line, "\n")) // An error gives no bytes.
+		if len(hash) != tlog.HashSize {
+			return 0, nil, fmt.Errorf("hash %d is %.80q, expected %d bytes in canonical base64",
+				len(path), line, tlog.HashSize)
 		}
-		path = append(path, hash)
+		path = append(path, tlog.Hash(hash))
 	}
 	return index, path, nil
 }

@@ -14,7 +14,7 @@ import (
 // testStart is inside a tile, as after the segments of an auditor's copy of format 2. Two tiles follow it.
 const testStart = EntryCount - TileEntryCount - 5
 
-func encodeTestSegment(t *testing.T) (content, lines []byte, end auditlog.Frontier) {
+func encodeTestSegment(t testing.TB) (content, lines []byte, end auditlog.Frontier) {
 	var start auditlog.Frontier
 	var entries [][]byte
 	for index := range EntryCount {
