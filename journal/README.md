@@ -47,8 +47,9 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | Entry | Superseded |
 |---|---|
 | [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md); rounding to nearest, by the same; truncated variances, by [variances-and-update-digests.md](variances-and-update-digests.md) |
-| [Clipping and noise](clipping-and-noise.md) | |
-| [The default noise on each kind of model](noise-by-model-kind.md) | |
+| [Clipping and noise](clipping-and-noise.md) | The noise, by [noise-deleted.md](noise-deleted.md) |
+| [The default noise on each kind of model](noise-by-model-kind.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [Why the default noise was deleted](noise-deleted.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
 | [Evaluating the global model](federated-evaluation.md) | |

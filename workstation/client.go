@@ -31,7 +31,6 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -77,7 +76,6 @@ type Client struct {
 	diagnosis       diagnosisLog
 	rollback        rollbackState
 	enrollmentVotes *enrollmentVotes
-	history         model.History
 	// latestCredit is the verified contribution of the highest round that the client's key has signed, or nil.
 	latestCredit atomic.Pointer[auditlog.Contribution]
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.

@@ -25,7 +25,7 @@ func takeBuffer(length int) *[]int32 {
 
 // Clipping states how far Mask has scaled an update down. A factor of 1 leaves it unchanged.
 type Clipping struct {
-	// Norm is the L2 norm of the differences before clipping and noise, apart from normalization statistics.
+	// Norm is the L2 norm of the differences before clipping, apart from normalization statistics.
 	Norm float64 `json:"norm"`
 	// Factor is the smallest factor of those tensors, and StatisticsFactor that of the others.
 	Factor           float64 `json:"factor"`
@@ -37,8 +37,8 @@ type Clipping struct {
 // GetClipping returns the clipping of an update from Mask, and nil for one from MaskEncoded.
 func (update *Update) GetClipping() *Clipping { return update.clipping }
 
-// Mask clips the difference between trained, a safetensors file, and the global model to the round's limits, adds
-// the round's noise, and masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
+// Mask clips the difference between trained, a safetensors file, and the global model to the round's limits, and
+// masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
 // most. A file that does not match the model or has a value that is not finite gives OutcomeRefused and uses no
 // secret, so a corrected file may follow.
 func (round *Round) Mask(trained []byte) (*Update, error) {
@@ -50,8 +50,7 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	var clipping model.Clipping
 	update, err := round.maskBuffer(func(encoded []int32, weight model.Weight) (err error) {
 		encoding := round.participation.GetEncoding()
-		clipping, err = round.client.history.EncodeUpdate(&round.opening.Manifest, encoded, global, trained, encoding,
-			weight, rand.Reader)
+		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, rand.Reader)
 		return err
 	})
 	if err != nil {
@@ -69,7 +68,7 @@ func (round *Round) ListNormLimits(global []byte) (map[string]float64, error) {
 	return opening.Manifest.ListNormLimits(global, opening.Settings.GetEncoding(opening.NormLevels, 0))
 }
 
-// MaskEncoded is Mask for an update that is already encoded. It needs no model, clips nothing and adds no noise. fill
+// MaskEncoded is Mask for an update that is already encoded. It needs no model and clips nothing. fill
 // receives GetParameterCount zeros, writes values whose L2 norm is at most Roster.NormBudget, and must not keep the
 // slice.
 func (round *Round) MaskEncoded(fill func(encoded []int32)) (*Update, error) {

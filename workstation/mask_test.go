@@ -16,8 +16,8 @@ func TestOnlyTheOwnHospitalLearnsTheNorm(t *testing.T) {
 		round := cluster.joinRound(1, cluster.newClient(0, Config{}))[0]
 		requireValue(round.GetModel(t.Context()))
 		update := requireValue(round.Mask(trainModel(cluster.Model, 8)))
-		if clipping := update.GetClipping(); clipping.Norm != 8 || clipping.Factor > 0.25 || clipping.Factor < 0.04 {
-			t.Errorf("clipping is %+v, expected the norm 8, and the factor 0.25 or less to fit the noise", clipping)
+		if clipping := update.GetClipping(); clipping.Norm != 8 || clipping.Factor != 0.25 {
+			t.Errorf("clipping is %+v, expected the norm 8 and the factor 0.25", clipping)
 		}
 		var actual []model.NormLevels
 		hospitals := cluster.listOrder()[:2]

@@ -41,8 +41,12 @@ type Roster struct {
 	TotalSampleCount uint64
 	// Deadline is the local time at which uploads end, as one validator stated it.
 	Deadline time.Time
-	// NormLimit is as in Result, and NoiseRatio is the setting noise_ratio.
-	NormLimit, NoiseRatio float64
+	// NormLimit is as in Result.
+	NormLimit float64
+	// NoiseRatio is always 0.
+	//
+	// Deprecated: Updates get no noise.
+	NoiseRatio float64
 	// NormBudget is the largest L2 norm that Round.MaskEncoded accepts.
 	NormBudget uint64
 	// EncodedLimit is an absolute value that all coordinates may have within NormBudget.
@@ -256,7 +260,7 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	encoding := round.participation.GetEncoding()
 	roster := Roster{
 		WorkstationCount: entry.WorkstationCount, TotalSampleCount: entry.SampleCount, Deadline: deadline,
-		NormLimit: round.opening.Manifest.GetMaxNormLimit(encoding), NoiseRatio: encoding.NoiseRatio,
+		NormLimit:  round.opening.Manifest.GetMaxNormLimit(encoding),
 		NormBudget: round.participation.GetBudget(), EncodedLimit: round.participation.GetCoordinateLimit(),
 		Weight: weight.SampleCount, WeightCap: uint64(entry.WeightCap), TotalWeight: weight.TotalSampleCount,
 	}

@@ -80,9 +80,11 @@ func TestUnchangedTensorsAreDownloadedOnce(t *testing.T) {
 	}
 	for number := uint64(1); number <= 3; number++ {
 		runInRound(ctx, t, clients, number, func(round *workstation.Round) error { return round.CheckIn(ctx, 1) })
-		// The noise of the updates changes the model in each round.
+		// The adapter precedes the backbone in the file, and one of its values changes in each round.
+		trained := bytes.Clone(file)
+		trained[len(trained)-backboneBytes-1] = 0x38 + byte(number)
 		runInRound(ctx, t, clients, number, func(round *workstation.Round) error {
-			_, err := round.Submit(ctx, file)
+			_, err := round.Submit(ctx, trained)
 			return err
 		})
 		for index := range readBytes {

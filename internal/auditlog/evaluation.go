@@ -12,18 +12,19 @@ type Evaluation struct {
 	ModelRound uint64 `json:"model_round"`
 	// Metrics holds those that enough workstations have reported, in the order of the setting.
 	Metrics []MetricValue `json:"metrics"`
-	// IsBest reports that the setting's first metric has exceeded its best value by more than its noise.
+	// IsBest reports that the setting's first metric has exceeded its best value by more than its Noise.
 	IsBest bool `json:"best,omitempty"`
 	// DropRoundCount counts the evaluations with that metric well below its best value, since it was last near it.
 	DropRoundCount uint64 `json:"drop_round_count,omitempty"`
 }
 
-// MetricValue is the weighted mean of the reports of one metric, with their noise.
+// MetricValue is the weighted mean of the reports of one metric.
 type MetricValue struct {
 	Name  string  `json:"name"`
 	Value Decimal `json:"value"`
-	// Coverage is the share of the credited weight that has reported the metric. With noise, it is rounded up.
+	// Coverage is the share of the credited weight that has reported the metric. It is rounded up.
 	Coverage Decimal `json:"coverage"`
-	// Noise is two standard deviations of Value's noise, in the metric's units. Format version 2 does not have it.
+	// Noise is two standard deviations of Value's rounding error, in the metric's units. It includes the noise that
+	// protocols 3 and 4 added. Format version 2 does not have it.
 	Noise Decimal `json:"noise,omitempty"`
 }

@@ -26,7 +26,7 @@ func newModelCheckCommand() *cobra.Command {
 	var weight model.Weight
 	command := &cobra.Command{
 		Use:   "check GLOBAL_FILE TRAINED_FILE",
-		Short: "Dry run: report the norm, limit, range, resolution and noise of each tensor of an update",
+		Short: "Dry run: report the norm, limit, range and resolution of each tensor of an update",
 		Long: `Encode the difference between two models as a workstation would, without a network, and report each
 averaged tensor. Unless the genesis file fixes the norm limit, the limits are those that a ledger reaches if all
 updates are like this one. The exit code is 1 if a workstation would refuse the update.`,
@@ -82,10 +82,10 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 }
 
 func (report *updateReport) writeTable(table io.Writer) {
-	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tresolution\tnoise\tnon-finite\tnorm\tlimit")
+	fmt.Fprintln(table, "tensor\telements\tmin difference\tmax difference\tresolution\tnon-finite\tnorm\tlimit")
 	for _, tensor := range report.Tensors {
-		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%.2g\t%.2g\t%d\t%.3g\t%.3g\n", tensor.Name, tensor.ElementCount,
-			tensor.MinDifference, tensor.MaxDifference, tensor.Resolution, tensor.NoiseDeviation,
+		fmt.Fprintf(table, "%q\t%d\t%.3g\t%.3g\t%.2g\t%d\t%.3g\t%.3g\n", tensor.Name, tensor.ElementCount,
+			tensor.MinDifference, tensor.MaxDifference, tensor.Resolution,
 			tensor.NonFiniteCount, tensor.Norm, tensor.NormLimit)
 	}
 	if report.refusal == nil {

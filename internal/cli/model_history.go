@@ -44,7 +44,7 @@ func newModelHistoryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "history", Short: "Plot the aggregated metrics of the global models", Args: cobra.NoArgs,
 		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.\n" +
-			"The figure after ± is two standard deviations of the value's noise.",
+			"The figure after ± is two standard deviations of the value's rounding error.",
 	}
 	roundCount := command.Flags().Uint64("last", 144, "the number of ended rounds to read; 0 for all")
 	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {

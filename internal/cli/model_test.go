@@ -55,9 +55,8 @@ func TestModelCheckReportsRangeAndNorm(t *testing.T) {
 		t.Fatalf("output is %q with error %v, expected 1 tensor", output, err)
 	}
 	tensor := report.Tensors[0]
-	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 1 || tensor.NormLimit != 1 ||
-		math.Abs(tensor.NoiseDeviation-0.130941183) > 1e-9 || math.Abs(tensor.MaxNoiseDeviation-0.261725589) > 1e-9 {
-		t.Errorf("report is %+v, expected the difference 0.375, the limit 1 and noise of 0.131 up to 0.262", report)
+	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 1 || tensor.NormLimit != 1 {
+		t.Errorf("report is %+v, expected the difference 0.375 and the limit 1", report)
 	}
 }
 

@@ -23,7 +23,6 @@ func (settings *Settings) GetEncoding(levels model.NormLevels, memberCount int) 
 		NormLimit:       settings.NormLimit,
 		NormLevels:      levels,
 		StatisticsLimit: settings.getStatisticsLimit(),
-		NoiseRatio:      settings.getNoiseRatio(),
 		MemberCount:     memberCount,
 		Metrics:         settings.ListMetrics(),
 	}
@@ -38,7 +37,8 @@ func (settings *Settings) getStatisticsLimit() float64 {
 	return cmp.Or(settings.StatisticsLimit, defaultStatisticsLimit)
 }
 
-func (settings *Settings) getNoiseRatio() float64 {
+// GetLegacyNoiseRatio returns the noise_ratio of protocols 1 to 4.
+func (settings *Settings) GetLegacyNoiseRatio() float64 {
 	if !settings.isBeforePrivacyPolicies() {
 		return 0
 	}
@@ -49,7 +49,7 @@ func (settings *Settings) validateEncoding() error {
 	return errors.Join(
 		checkRange("norm_limit", cmp.Or(settings.NormLimit, 1), model.MinNormLimit, model.MaxNormLimit),
 		checkRange("statistics_limit", settings.getStatisticsLimit(), minStatisticsLimit, maxStatisticsLimit),
-		checkRange("noise_ratio", settings.getNoiseRatio(), 0, maxNoiseRatio),
+		checkRange("noise_ratio", settings.GetLegacyNoiseRatio(), 0, maxNoiseRatio),
 		checkRange("weight_cap_ratio", settings.GetWeightCapRatio(), defaultWeightCapRatio, MaxSampleCount),
 	)
 }

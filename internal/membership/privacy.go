@@ -60,7 +60,7 @@ func (settings *Settings) GetPrivacy() Privacy {
 	switch {
 	case !settings.isBeforePrivacyPolicies():
 		return settings.Privacy
-	case settings.getNoiseRatio() == 0:
+	case settings.GetLegacyNoiseRatio() == 0:
 		return PrivacyExact
 	default:
 		return PrivacyUndecided

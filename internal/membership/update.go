@@ -22,7 +22,7 @@ func (settings *Settings) ListValues() map[string]string {
 	values["statistics_limit"] = fmt.Sprint(settings.getStatisticsLimit())
 	values["weight_cap_ratio"] = fmt.Sprint(settings.GetWeightCapRatio())
 	if settings.isBeforePrivacyPolicies() {
-		values["noise_ratio"] = fmt.Sprint(settings.getNoiseRatio())
+		values["noise_ratio"] = fmt.Sprint(settings.GetLegacyNoiseRatio())
 	}
 	values["mask_layer_count"] = fmt.Sprint(settings.GetMaskLayerCount())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())

@@ -145,8 +145,8 @@ func clampValue(value, lowest, largest float64) float64 {
 }
 
 // GetRoundingBound returns the largest distance between a coordinate of Tensors[tensorIndex] after ApplyAggregate and
-// the exact result of the creditedCount clipped updates with their noise, for a result of at most magnitude in absolute
-// value. It is one integer unit for each workstation, plus the final rounding to the dtype. The tensor must be
+// the exact result of the creditedCount clipped updates, for a result of at most magnitude in absolute value.
+// It is one integer unit for each workstation, plus the final rounding to the dtype. The tensor must be
 // averaged and no variance, and encoding.NormLimit must be at least its limit.
 func (manifest *Manifest) GetRoundingBound(
 	tensorIndex int, encoding Encoding, credited Weight, creditedCount int, magnitude float64,

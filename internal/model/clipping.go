@@ -7,14 +7,14 @@ import (
 
 // Clipping states how far an update was scaled down. A factor of 1 leaves a tensor's differences unchanged.
 type Clipping struct {
-	// Norm is the L2 norm of the differences before clipping and noise, apart from normalization statistics.
+	// Norm is the L2 norm of the differences before clipping, apart from normalization statistics.
 	Norm float64 `json:"norm"`
 	// Factor is the smallest factor of those tensors, and StatisticsFactor that of the others.
 	Factor           float64 `json:"factor"`
 	StatisticsFactor float64 `json:"statistics_factor"`
 	// TensorFactors has each factor below 1, by the tensor's name.
 	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
-	// Levels has the norm of each tensor's differences before clipping and noise.
+	// Levels has the norm of each tensor's differences before clipping.
 	Levels NormLevels `json:"-"`
 }
 

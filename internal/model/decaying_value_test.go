@@ -19,7 +19,7 @@ func TestDecayingValuesStayNonNegative(t *testing.T) {
 		for index := range initial {
 			initial[index] = math.Pow(10, -9*random.Float64())
 		}
-		consortium := newTestConsortium(buildTable(1, initial))
+		consortium := newTestConsortium(buildTable(initial))
 		for round := 1; round <= roundCount; round++ {
 			consortium.trainTable(memberCount, func(_, index int, global float64) float64 {
 				if index%2 == 0 {
@@ -43,12 +43,13 @@ func TestFallingValuesStayNonNegativeWithUnequalWeights(t *testing.T) {
 	for index := range initial {
 		initial[index] = math.Pow(10, -6*random.Float64())
 	}
-	manifest, global := inferModel(buildTable(1, initial))
+	manifest, global := inferModel(buildTable(initial))
 	encoding, source := newDefaultEncoding(), rand.NewChaCha8([32]byte{})
-	encoding.MemberCount, encoding.NormLimit, encoding.NoiseRatio = len(sampleCounts), 100, 0
+	encoding.MemberCount = len(sampleCounts)
+	encoding.NormLimit = 100
 	update, aggregate := make([]int32, length), make([]int32, length)
 	for _, sampleCount := range sampleCounts {
-		requireValue(new(History).EncodeUpdate(manifest, update, global, buildTable(1, make([]float64, length)),
+		requireValue(manifest.EncodeUpdate(update, global, buildTable(make([]float64, length)),
 			encoding, Weight{sampleCount, totalSampleCount}, source))
 		for index, value := range update {
 			aggregate[index] += value

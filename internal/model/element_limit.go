@@ -1,10 +1,6 @@
 package model
 
-import (
-	"math"
-
-	"tavora.example/fedledger/internal/parallel"
-)
+import "math"
 
 // One integer unit is about 2⁻²⁶ of a tensor's limit, which follows its largest differences. That would leave no
 // resolution for the variance of pH beside that of a platelet count. So under a large limit, an element with a
@@ -25,12 +21,12 @@ type elementLimits struct {
 	ratio, tensorLimit float64
 }
 
-// newElementLimits takes the tensor's global data and its limit. Under a fixed limit or without noise, as in plain
-// averaging, only normalization statistics have any, because their limit always follows their largest values.
+// newElementLimits takes the tensor's global data and its limit. Under a fixed limit, only normalization statistics
+// have any, because their limit always follows their largest values.
 func (encoding Encoding) newElementLimits(
 	spec TensorSpec, role tensorRole, global []byte, limit float64,
 ) elementLimits {
-	isPlain := role == roleWeight && (encoding.NormLimit != 0 || encoding.NoiseRatio == 0)
+	isPlain := role == roleWeight && encoding.NormLimit != 0
 	if isPlain || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}
@@ -51,41 +47,11 @@ func (limits elementLimits) computeShare(global float64) float64 {
 	return clampValue(limits.ratio*math.Abs(global), minElementLimit, limits.tensorLimit) / limits.tensorLimit
 }
 
-// measureClippingNorms sets the clippingSquaredNorm of each tensor. It follows measureFloors.
-func (update *update) measureClippingNorms() {
-	blocks := update.manifest.listBlocks()
-	excesses := make([]float64, len(blocks))
-	parallel.ForEach(len(blocks), func(blockIndex int) {
-		tensor := &update.tensors[blocks[blockIndex].tensorIndex]
-		if !tensor.elementLimits.areUnequal() {
-			return
-		}
-		tensor.visitBlock(blocks[blockIndex], func(buffer *blockBuffer) {
-			excess := 0.0
-			for index, deviation := range buffer.computeDeviations(tensor, update.encoding.NoiseRatio) {
-				difference := buffer.differences[index]
-				share := tensor.elementLimits.computeShare(buffer.trained[index] - difference)
-				// The floor of the noise can exceed a small limit too, which must not scale the other tensors down.
-				size := max(math.Abs(difference), deviation)
-				excess += float64(size * size * (1/(share*share) - 1))
-			}
-			excesses[blockIndex] = excess
-		})
-	})
-	for index := range update.tensors {
-		update.tensors[index].clippingSquaredNorm = update.tensors[index].squaredNorm
-	}
-	for index, block := range blocks {
-		update.tensors[block.tensorIndex].clippingSquaredNorm += excesses[index]
-	}
-}
-
 // scaleToTensorLimit converts a tile from the units of its elements to that of their tensor.
-func (limits elementLimits) scaleToTensorLimit(differences, noise, trained []float64) {
+func (limits elementLimits) scaleToTensorLimit(differences, trained []float64) {
 	for index, difference := range differences {
 		share := limits.computeShare(trained[index] - difference)
 		differences[index] /= share
-		noise[index] /= share
 		trained[index] /= share
 	}
 }

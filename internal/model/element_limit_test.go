@@ -38,7 +38,6 @@ func TestSmallVarianceIsResolvedBesideAHugeOne(t *testing.T) {
 func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("a", -0.01, 1e9)))
 	encoding := newPlainEncoding(0, 1)
-	encoding.NoiseRatio = 1e-9
 	update := requireValue(encodeUpdate(manifest, global, buildFile(nil, newF32("a", -0.02, 1.1e9)), encoding,
 		Weight{1, 1}))
 	next, _ := manifest.ApplyOptimizer(Optimizer{Algorithm: FedAvgM, LearningRate: 2}, TrainingState{Model: global},
@@ -49,7 +48,7 @@ func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
 }
 
 // The variance of creatinine falls from 1 to 0.09 beside that of platelets per microliter.
-func TestSmallVarianceIsResolvedWithoutNoise(t *testing.T) {
+func TestSmallVarianceIsResolvedUnderFixedAndAdaptiveLimits(t *testing.T) {
 	buildLayer := func(variance, plateletVariance float64) []byte {
 		return buildFile(nil, newF32("running_mean", 1, 250e3), newF32("running_var", variance, plateletVariance))
 	}
@@ -62,5 +61,13 @@ func TestSmallVarianceIsResolvedWithoutNoise(t *testing.T) {
 		if actual := readValues(consortium.global, "running_var")[0]; math.Abs(actual-0.09) > 0.001 {
 			t.Errorf("normLimit=%g: variance=%g, expected 0.09", normLimit, actual)
 		}
+	}
+}
+
+func TestZeroHasTheWholeLimitOfItsTensor(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("costs", 20_000, 0)))
+	next, _ := runRound(manifest, global, buildFile(nil, newF32("costs", 20_000, 14_000)), newDefaultEncoding())
+	if actual := readValues(next, "costs")[1]; math.Abs(actual-14_000) > 0.01 {
+		t.Errorf("cost=%g, expected 14000", actual)
 	}
 }

@@ -60,34 +60,26 @@ func TestStatisticsDoNotLagBehindClippedWeights(t *testing.T) {
 	}
 }
 
-func TestNoiseIsGaussianFreshAndAbsentFromKeptTensors(t *testing.T) {
-	zeros := make([]float64, 2*chunkLength)
-	manifest, global := inferModel(buildFile(nil, newF32("a", zeros...), newF32("frozen", 7)),
-		Override{Pattern: "frozen", Rule: Kept})
-	encoding := Encoding{NormLimit: 8, StatisticsLimit: 1, NoiseRatio: 0.5, MemberCount: 1}
-	steps := slices.Repeat([]float64{-math.Sqrt(32 / float64(len(zeros)))}, len(zeros))
-	trained := buildFile(nil, newF32("a", steps...), newF32("frozen", 8))
-	next, _ := runRound(manifest, global, trained, encoding)
-	noise := readValues(next, "a")
-	norm := computeDistance(noise, steps)
-	kurtosis := 0.0
-	for _, value := range noise {
-		kurtosis += math.Pow((value-steps[0])/norm, 4) * float64(len(noise))
+// Each workstation adds its own sparse counts, and the tensor "frozen" is not trained.
+func TestCountsAreAveragedAndUnchangedElementsStayBitIdentical(t *testing.T) {
+	buildCounts := func(counts ...float64) []byte {
+		return buildFile(nil, newF32("counts", counts...), newF32("frozen", 0.1, -7))
 	}
-	if math.Abs(norm-4) > 0.04 || math.Abs(kurtosis-3) > 0.1 || readValues(next, "frozen")[0] != 7 {
-		t.Errorf("norm=%g, kurtosis=%g, frozen=%g, expected 4, 3 and 7", norm, kurtosis, readValues(next, "frozen"))
+	consortium := newTestConsortium(buildCounts(100, 0, 300, 0))
+	consortium.applyRound(buildCounts(160, 0, 300, 8), buildCounts(120, 0, 300, 0))
+	actual := slices.Concat(readValues(consortium.global, "counts"), readValues(consortium.global, "frozen"))
+	for index, expected := range []float64{140, 0, 300, 4, float64(float32(0.1)), -7} {
+		tolerance := map[int]float64{0: 1e-4, 3: 1e-4}[index]
+		if math.Abs(actual[index]-expected) > tolerance {
+			t.Errorf("values[%d]=%g, expected %g within %g", index, actual[index], expected, tolerance)
+		}
 	}
-	if distance := computeDistance(noise[:chunkLength], noise[chunkLength:]); distance < 3.9 {
-		t.Errorf("the noise of two chunks has distance %g, expected 4", distance)
-	}
-	// The mean of four independent draws has half the norm.
-	encoding.MemberCount = 4
-	next, _ = runRound(manifest, global, trained, encoding)
-	if norm := computeDistance(readValues(next, "a"), steps); math.Abs(norm-2) > 0.02 {
-		t.Errorf("norm=%g with 4 members, expected 2", norm)
-	}
-	_, err := manifest.EncodeUpdate(make([]int32, len(zeros)), global, global, encoding, Weight{1, 4}, &bytes.Buffer{})
-	checkError(t, err, "read a seed for the noise")
+}
+
+func TestEncodingFailsWithoutRandomness(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("a", 0)))
+	_, err := manifest.EncodeUpdate([]int32{0}, global, global, newDefaultEncoding(), Weight{1, 4}, &bytes.Buffer{})
+	checkError(t, err, "read a seed for the rounding")
 }
 
 // Each difference is a tenth of an integer unit, which rounding to nearest would turn into 0.
@@ -113,37 +105,12 @@ func TestEncodedUpdateFitsItsBudget(t *testing.T) {
 		weight := Weight{1, uint64(test.memberCount)}
 		budget := Encoding{MemberCount: test.memberCount}.ComputeBudget(weight, test.parameterCount)
 		update := make([]int32, test.parameterCount)
-		for _, noiseRatio := range slices.Repeat([]float64{0, 0.5, 16}, test.drawCount) {
-			encoding := Encoding{
-				NormLimit: 1, StatisticsLimit: 1, NoiseRatio: noiseRatio, MemberCount: test.memberCount,
-			}
+		encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, MemberCount: test.memberCount}
+		for range test.drawCount {
 			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 			if err := CheckEncoded(update, budget); err != nil {
-				t.Fatalf("%+v, noiseRatio=%g: %v", test, noiseRatio, err)
+				t.Fatalf("%+v: %v", test, err)
 			}
-		}
-	}
-}
-
-// The update is at the limit, so it exceeds its budget whenever the noise enlarges the scalar.
-func TestFittingTheBudgetDoesNotSelectTheNoise(t *testing.T) {
-	manifest, global := inferModel(buildFile(nil, newF32("a", make([]float64, 1000)...), newF32("scalar", 0)))
-	trained := buildFile(nil, newF32("a", slices.Repeat([]float64{0.03}, 1000)...), newF32("scalar", 0.316))
-	encoding := newDefaultEncoding()
-	encoding.NormLimit = 1
-	encoding.MemberCount = 2400
-	next, _ := runRound(manifest, global, trained, encoding)
-	if actual := readValues(next, "scalar")[0]; math.Abs(actual-0.316) > 0.02 {
-		t.Errorf("scalar=%g, expected 0.316 within 0.02", actual)
-	}
-}
-
-func TestInterpolatedQuantilesAreAccurate(t *testing.T) {
-	table := getQuantileTable()
-	for cell := uint32(tailCellCount); cell < cellCount-tailCellCount; cell++ {
-		actual := float64(table[cell].start + table[cell].slope*cellWidth/2)
-		if expected := computeNormalQuantile(cell*cellWidth + cellWidth/2); math.Abs(actual-expected) > 1e-3 {
-			t.Fatalf("cell %d: quantile=%g, expected %g", cell, actual, expected)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,7 +52,7 @@ func readValues(file []byte, name string) []float64 {
 	return values
 }
 
-// newPlainEncoding has no noise, and clips statistics only at a hundred times their size.
+// newPlainEncoding clips statistics only at a hundred times their size.
 func newPlainEncoding(normLimit float64, memberCount int) Encoding {
 	return Encoding{NormLimit: normLimit, StatisticsLimit: 100, MemberCount: memberCount}
 }
@@ -82,7 +83,7 @@ func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (ne
 	return next, clipping
 }
 
-// applyTrained returns the next model of a round without noise whose only workstation sends trained.
+// applyTrained returns the next model of a round whose only workstation sends trained.
 func applyTrained(manifest *Manifest, global, trained []byte) []byte {
 	next, _ := runRound(manifest, global, trained, newPlainEncoding(64, 1))
 	return next
@@ -94,3 +95,58 @@ func checkError(t *testing.T, err error, expected string) {
 		t.Errorf("error=%v, expected %q", err, expected)
 	}
 }
+
+func newDefaultEncoding() Encoding {
+	return Encoding{StatisticsLimit: 0.25, MemberCount: 4}
+}
+
+// testConsortium runs consecutive rounds of workstations with equal weights.
+type testConsortium struct {
+	manifest *Manifest
+	global   []byte
+	encoding Encoding
+	source   *rand.ChaCha8
+}
+
+func newTestConsortium(file []byte) *testConsortium {
+	manifest, global := inferModel(file)
+	return &testConsortium{
+		manifest: manifest, global: global, encoding: newDefaultEncoding(), source: rand.NewChaCha8([32]byte{}),
+	}
+}
+
+// applyRound takes the next levels from the first workstation.
+func (consortium *testConsortium) applyRound(trainedFiles ...[]byte) {
+	manifest := consortium.manifest
+	encoding := consortium.encoding
+	encoding.MemberCount = len(trainedFiles)
+	count := uint64(len(trainedFiles))
+	update := make([]int32, manifest.GetUpdateLength(nil))
+	aggregate := make([]int32, len(update))
+	for _, trained := range slices.Backward(trainedFiles) {
+		consortium.encoding.NormLevels = requireValue(manifest.EncodeUpdate(update, consortium.global, trained,
+			encoding, Weight{1, count}, consortium.source)).Levels
+		for index, value := range update {
+			aggregate[index] += value
+		}
+	}
+	consortium.global, _ = manifest.ApplyAggregate(consortium.global, aggregate, encoding, Weight{count, count},
+		passedTest)
+}
+
+// trainTable runs a round in which train gives each workstation's next value of the tensor "table".
+func (consortium *testConsortium) trainTable(
+	memberCount int, train func(workstation, index int, global float64) float64,
+) {
+	var files [][]byte
+	for workstation := range memberCount {
+		values := readValues(consortium.global, "table")
+		for index, global := range values {
+			values[index] = train(workstation, index, global)
+		}
+		files = append(files, buildTable(values))
+	}
+	consortium.applyRound(files...)
+}
+
+func buildTable(values []float64) []byte { return buildFile(nil, newF32("table", values...)) }

@@ -57,22 +57,14 @@ func sumFloatSquares(values []float64) float64 {
 	return sum0 + sum1 + sum2 + sum3
 }
 
-// multiplyByQuantiles multiplies each of values by deviation and by the quantile of its word within its cell.
-func multiplyByQuantiles(values []float64, cells []quantileCell, words []uint32, deviation float64) {
-	for index := multiplyByQuantilesAVX2(values, cells, words, deviation); index < len(values); index++ {
-		quantile := cells[index].start + float32(cells[index].slope*float32(words[index]%cellWidth))
-		values[index] *= float64(quantile) * deviation
-	}
-}
-
-// roundSums multiplies the sums of differences and their noise by factor, and rounds each up with a probability equal
-// to its fraction, for uniform words. The expected integer is thus the exact value, so differences far below one unit
-// still add up over the members of a roster.
-func roundSums(destination []int32, differences, noise []float64, words []uint32, factor float64) {
-	start := roundSumsAVX2(destination, differences, noise, words, factor)
+// roundProducts multiplies differences by factor, and rounds each up with a probability equal to its fraction, for
+// uniform words. The expected integer is thus the exact value, so differences far below one unit still add up over the
+// members of a roster.
+func roundProducts(destination []int32, differences []float64, words []uint32, factor float64) {
+	start := roundProductsAVX2(destination, differences, words, factor)
 	factor *= 0x1p32
 	for index := start; index < len(differences); index++ {
-		destination[index] = int32((int64((differences[index]+noise[index])*factor) + int64(words[index])) >> 32)
+		destination[index] = int32((int64(differences[index]*factor) + int64(words[index])) >> 32)
 	}
 }
 
@@ -80,15 +72,15 @@ func roundSums(destination []int32, differences, noise []float64, words []uint32
 // down is far from normally distributed, and can exceed it.
 const minRoundedMarginShare = 0.5
 
-// truncateNearZero rounds a negative result of roundSums toward zero instead, if the square of the trained value is
+// truncateNearZero rounds a negative result of roundProducts toward zero instead, if the square of the trained value is
 // below margin times the global value. It still rounds a safe part of the fall at random, because in a large roster the
 // whole fall can be less than one unit.
-func truncateNearZero(integers []int32, differences, noise, trained []float64, words []uint32, factor, margin float64) {
+func truncateNearZero(integers []int32, differences, trained []float64, words []uint32, factor, margin float64) {
 	for index := truncateNearZeroAVX2(differences, trained, margin); index < len(trained); index++ {
 		value := trained[index]
 		global := value - differences[index]
 		if value*value < global*margin && integers[index] < 0 {
-			change := differences[index] + noise[index]
+			change := differences[index]
 			// The square of what this fall leaves of the global value is at least margin times the fall.
 			safeChange := max(change, -global*global/(float64(2*global)+margin))
 			if global < minRoundedMarginShare*margin {

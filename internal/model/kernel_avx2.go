@@ -69,33 +69,12 @@ func sumFloatSquaresAVX2(sums *[laneCount]float64, values []float64) int {
 	return len(vectors) * laneCount
 }
 
-func multiplyByQuantilesAVX2(values []float64, cells []quantileCell, words []uint32, deviation float64) int {
-	if !archsimd.X86.AVX2() {
-		return 0
-	}
-	deviations := repeat(deviation)
-	vectors := splitFloats(values)
-	cellVectors := lanes.Split[archsimd.Float32x8](cells)[:len(vectors)]
-	order := *lanes.ViewUint32x8(evenLanesFirst[:])
-	offsetMask := archsimd.BroadcastInt32x4(cellWidth - 1)
-	for index, word := range lanes.Split[archsimd.Int32x4](words)[:len(vectors)] {
-		// The low half has the starts of four cells, and the high half their slopes.
-		halves := cellVectors[index].Permute(order)
-		quantile := halves.GetLo().Add(halves.GetHi().Mul(word.And(offsetMask).ConvertToFloat32()))
-		vectors[index] = vectors[index].Mul(quantile.ConvertToFloat64().Mul(*deviations))
-	}
-	archsimd.ClearAVXUpperBits()
-	return len(vectors) * laneCount
-}
-
-var evenLanesFirst = [8]uint32{0, 2, 4, 6, 1, 3, 5, 7}
-
 // clampVector is clampValue. Min and Max would differ for NaN and for zeros, as the compiler may swap their operands.
 func clampVector(value, lowest, largest floatVector) floatVector {
 	return largest.Merge(value.Merge(lowest, value.GreaterEqual(lowest)), value.Greater(largest))
 }
 
-func roundSumsAVX2(destination []int32, differences, noise []float64, words []uint32, factor float64) int {
+func roundProductsAVX2(destination []int32, differences []float64, words []uint32, factor float64) int {
 	if !archsimd.X86.AVX2() {
 		return 0
 	}
@@ -105,12 +84,11 @@ func roundSumsAVX2(destination []int32, differences, noise []float64, words []ui
 	count := len(differences) / laneCount
 	integers := lanes.Split[archsimd.Int32x4](destination)[:count]
 	wordVectors := lanes.Split[archsimd.Int32x4](words)[:count]
-	noiseVectors := splitFloats(noise)[:count]
 	signBit := archsimd.BroadcastInt32x4(math.MinInt32)
 	for index, difference := range splitFloats(differences)[:count] {
 		// AVX2 converts neither 64-bit nor unsigned integers. Both fractions are multiples of 2⁻³², so their sum is
 		// exact in float64.
-		value := difference.Add(noiseVectors[index]).Mul(*factors).Trunc().Mul(*unit)
+		value := difference.Mul(*factors).Trunc().Mul(*unit)
 		fraction := wordVectors[index].Xor(signBit).ConvertToFloat64().Mul(*unit).Add(*half)
 		lower := value.Floor()
 		integers[index] = lower.ConvertToInt32().Add(value.Sub(lower).Add(fraction).ConvertToInt32())

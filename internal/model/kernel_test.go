@@ -60,21 +60,14 @@ var elementKernels = map[string]func(input kernelInput){
 			newF32("a", input.right...).Data)
 	},
 	"subtractFrom": func(input kernelInput) { subtractFrom(input.values, input.left) },
-	"multiplyByQuantiles": func(input kernelInput) {
-		var cells []quantileCell
-		for _, word := range input.words {
-			cells = append(cells, getQuantileTable()[word/cellWidth])
-		}
-		multiplyByQuantiles(input.values, cells, input.words, 0.3)
-	},
-	"roundSums": func(input kernelInput) {
+	"roundProducts": func(input kernelInput) {
 		integers := make([]int32, len(input.values))
-		roundSums(integers, input.left, input.right, input.words, 512)
+		roundProducts(integers, input.left, input.words, 512)
 		input.setIntegers(integers)
 	},
 	"truncateNearZero": func(input kernelInput) {
 		integers := slices.Clone(input.getSums())
-		truncateNearZero(integers, input.left, input.right, input.values, input.words, 512, 0.3)
+		truncateNearZero(integers, input.left, input.values, input.words, 512, 0.3)
 		input.setIntegers(integers)
 	},
 	"tryApplyF32": func(input kernelInput) {

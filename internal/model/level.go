@@ -81,7 +81,7 @@ func (manifest *Manifest) BuildNormLevels(computeLevel func(tensorIndex int) Nor
 	return levels
 }
 
-// NormReport is what one workstation tells its hospital about its update before clipping and noise.
+// NormReport is what one workstation tells its hospital about its update before clipping.
 type NormReport struct {
 	Levels NormLevels
 	// SampleCount is that of the workstation's Weight.

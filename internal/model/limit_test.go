@@ -100,7 +100,6 @@ func TestTensorThatSharesAHugeLevelKeepsItsResolution(t *testing.T) {
 		return buildFile(nil, append(tensors, newF32(strconv.Itoa(maxLevelCount), weight))...)
 	}
 	consortium := newTestConsortium(buildModel(5e9, 0.3))
-	consortium.encoding.NoiseRatio = 0
 	for _, weight := range []float64{0.5, 1, 1.9} {
 		consortium.applyRound(buildModel(4e9, weight), buildModel(6e9, weight))
 	}

@@ -1,7 +1,7 @@
 // Package model converts between safetensors models and the integer vectors that a round adds up.
 //
 // A Manifest fixes the tensors of a model. An update has one int32 for each coordinate of the averaged tensors, in
-// manifest order: the difference from the global model, relative to its tensor's limit, with noise, and scaled by the
+// manifest order: the difference from the global model, relative to its tensor's limit, and scaled by the
 // workstation's share of the roster's samples. The next model is bit-identical on every CPU. The package has no I/O and
 // no clock.
 //

@@ -21,13 +21,8 @@ const (
 
 	coordinatesPerMetric = 2 * tallyLength
 
-	// differencingDrawCount is the least number of honest updates in two aggregates with and without a workstation, in
-	// a consortium of four.
-	differencingDrawCount = 5
-	// metricNoiseDeviation is the least standard deviation of the noise on a score, at a noise ratio of 1. At the
-	// default ratio, differencingDrawCount draws leave an error of 0.53 times that of a guess without any aggregate.
-	metricNoiseDeviation = 0.16
-	// maxWeightNoise is the largest relative change of a report's weight, which the default noise ratio reaches.
+	// maxWeightNoise is the largest relative change of a report's weight. Weights are public, so their exact sum would
+	// name the workstations without a report (journal/bug-coverage-named-a-workstation.md).
 	maxWeightNoise = 0.25
 )
 
@@ -49,7 +44,7 @@ func (metric Metric) ComputeValue(score float64) float64 {
 
 // MetricTallies is the aggregate of one metric.
 type MetricTallies struct {
-	// Score has the noisy score of each workstation, with 1/2 in place of a missing report.
+	// Score has the score of each workstation, with 1/2 in place of a missing report.
 	Score Tally `cbor:",omitzero"`
 	// Coverage has the random factor on the weight of each report, whose mean is 1, and 0 for each missing one.
 	Coverage Tally `cbor:",omitzero"`
@@ -71,27 +66,12 @@ func (manifest *Manifest) GetUpdateLength(metrics []Metric) int {
 	return manifest.CountParameters() + coordinatesPerMetric*len(metrics)
 }
 
-// getScoreDeviation returns the standard deviation of the uniform noise that a workstation of weight adds to a score.
-func (encoding Encoding) getScoreDeviation(weight Weight, isReported bool) float64 {
-	// Two thirds of the other workstations are honest, and each adds noise to both aggregates of a difference. That
-	// noise shrinks with their weights, so a heavier workstation adds the missing variance itself.
-	otherWeight := float64(weight.TotalSampleCount-weight.SampleCount) / float64(weight.SampleCount)
-	otherDrawCount := 4 * otherWeight * otherWeight / float64(3*max(1, encoding.MemberCount-1))
-	drawCount := max(1, differencingDrawCount-otherDrawCount)
-	if !isReported {
-		// A lone report is read from one aggregate instead of two, which halves the number of the other draws.
-		drawCount = max(2, drawCount)
-	}
-	return encoding.NoiseRatio * metricNoiseDeviation * math.Sqrt(drawCount)
-}
-
-// getWeightNoise returns the largest relative change of a report's weight. Weights are public, so their exact sum would
-// name the workstations without a report (journal/bug-coverage-named-a-workstation.md).
+// getWeightNoise returns the largest relative change of a report's weight.
 func (encoding Encoding) getWeightNoise() float64 {
-	if encoding.HasExactCoverage {
-		return 0
+	if encoding.LegacyMetricNoise != nil {
+		return encoding.LegacyMetricNoise.getWeightNoise()
 	}
-	return min(maxWeightNoise, encoding.NoiseRatio/2)
+	return maxWeightNoise
 }
 
 // ComputeMaxWeightChange returns that change for a workstation with rosterShare of the roster's weight. A heavy one
@@ -100,22 +80,25 @@ func (encoding Encoding) ComputeMaxWeightChange(rosterShare float64) float64 {
 	return float64(encoding.getWeightNoise() * (1 - rosterShare))
 }
 
-// getScoreSpan returns the width of the interval around 1/2 that holds every score with its noise.
+// getScoreSpan returns the width of the interval around 1/2 that holds every score with the factor on its weight.
 func (encoding Encoding) getScoreSpan() float64 {
-	return 1 + float64(2*encoding.NoiseRatio*metricNoiseDeviation*math.Sqrt(3*differencingDrawCount))
+	if encoding.LegacyMetricNoise != nil {
+		return encoding.LegacyMetricNoise.getScoreSpan()
+	}
+	return 1 + maxWeightNoise
 }
 
-// GetMeanDeviation returns the standard deviation of a MetricMean.Score with coverage, among the credited weights.
-// Who has reported is secret, so each workstation counts as reporting with the probability coverage.
+// GetMeanDeviation returns the standard deviation that the rounding to votes gives a MetricMean.Score with coverage,
+// among the credited weights.
 func (encoding Encoding) GetMeanDeviation(weights []Weight, coverage float64) float64 {
 	// The roundings of a workstation's two counts add at most 1/4 + 1/16 to the variance, in votes.
 	roundingDeviation := encoding.getScoreSpan() * getVoteDeviation(len(weights))
 	variance := float64(1.25 * roundingDeviation * roundingDeviation)
 	voteCount := 0.0
 	for _, weight := range weights {
-		reported := weight.getVoteCount() * encoding.getScoreDeviation(weight, true)
-		missing := weight.getVoteCount() * encoding.getScoreDeviation(weight, false)
-		variance += float64(coverage*reported*reported) + float64((1-coverage)*missing*missing)
+		if encoding.LegacyMetricNoise != nil {
+			variance += encoding.LegacyMetricNoise.getScoreVariance(weight, encoding.MemberCount, coverage)
+		}
 		voteCount += weight.getVoteCount()
 	}
 	return math.Sqrt(variance) / (voteCount * coverage)
@@ -153,7 +136,7 @@ func (encoding Encoding) DecodeMetrics(sums MetricSums, credited Weight) []Metri
 	return means
 }
 
-// sumScoreOffsets returns the sum of the noisy scores less 1/2, each weighted by its number of votes.
+// sumScoreOffsets returns the sum of the scores less 1/2, each weighted by its number of votes.
 func (encoding Encoding) sumScoreOffsets(score Tally) float64 {
 	return encoding.getScoreSpan() * (float64(score.For) - float64(score.Against)) / 2
 }
@@ -189,15 +172,14 @@ func readMetricReports(trained []byte, metrics []Metric) (reports []metricReport
 	return reports, nil
 }
 
-// drawMetricIntegers fills the end of destination. A workstation without a report adds noise too, which covers the
-// reports of the others.
+// drawMetricIntegers fills the end of destination.
 func (update *update) drawMetricIntegers(destination []int32, random io.Reader) error {
 	if len(update.metricReports) == 0 {
 		return nil
 	}
 	var seed [32]byte
 	if _, err := io.ReadFull(random, seed[:]); err != nil {
-		return fmt.Errorf("read a seed for the noise of the metrics: %w", err)
+		return fmt.Errorf("read a seed for the votes of the metrics: %w", err)
 	}
 	generator := rand.New(rand.NewChaCha8(seed))
 	coordinates := destination[update.manifest.CountParameters():]
@@ -211,8 +193,7 @@ func (update *update) drawMetricIntegers(destination []int32, random io.Reader) 
 		if report.isReported {
 			coverage = 1 + float64(weightWidth*(float64(generator.Float64())-0.5))
 		}
-		width := math.Sqrt(12) * update.encoding.getScoreDeviation(update.weight, report.isReported)
-		offset := float64(coverage*(report.score-0.5)) + float64(width*(float64(generator.Float64())-0.5))
+		offset := float64(coverage * (report.score - 0.5))
 		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]
 		castVotes(slots[:tallyLength], voteCount, 0.5+offset/update.encoding.getScoreSpan(), generator)
 		coverageVoteCount := roundRandomly((1+weightNoise)*float64(voteCount), generator)

@@ -17,9 +17,7 @@ const (
 	FedAdam Algorithm = "fedadam"
 )
 
-// DefaultFedAvgMMomentum keeps the feedback of the default noise stable in every roster. The noise is proportional to
-// an update, which contains the earlier noise that momentum has amplified
-// (journal/bug-server-momentum-amplifies-noise.md).
+// DefaultFedAvgMMomentum is the momentum that a change to FedAvgM selects.
 const DefaultFedAvgMMomentum = 0.5
 
 const (

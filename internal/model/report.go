@@ -1,9 +1,6 @@
 package model
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // TensorReport describes the update of one averaged tensor. Differences are trained - global.
 type TensorReport struct {
@@ -17,11 +14,7 @@ type TensorReport struct {
 	NormLimit float64 `json:"norm_limit"`
 	// Resolution is the difference that one integer unit represents for this workstation.
 	Resolution float64 `json:"resolution"`
-	// NoiseDeviation is the root mean square of the noise that this workstation adds to the differences, and
-	// MaxNoiseDeviation that of the element with the most noise.
-	NoiseDeviation    float64 `json:"noise_deviation"`
-	MaxNoiseDeviation float64 `json:"max_noise_deviation"`
-	// IsUnchanged marks a tensor without a difference, which gets no noise. The rule Kept saves its upload.
+	// IsUnchanged marks a tensor without a difference. The rule Kept saves its upload.
 	IsUnchanged bool `json:"unchanged"`
 	// EncodeUpdate refuses the update unless NonFiniteCount is 0.
 	NonFiniteCount int `json:"non_finite_count"`
@@ -37,16 +30,14 @@ func (manifest *Manifest) ReportUpdate(
 		return nil, Clipping{}, err
 	}
 	var clipping Clipping
-	var noises []noiseSummary
 	err = update.measureTensors()
 	if err == nil {
 		update.clipTensors()
-		noises = update.summarizeNoise()
 		clipping = update.describeClipping()
 	}
 	var reports []TensorReport
 	scale := encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
-	for index, tensor := range update.tensors {
+	for _, tensor := range update.tensors {
 		if !tensor.isEncoded() {
 			continue
 		}
@@ -54,52 +45,10 @@ func (manifest *Manifest) ReportUpdate(
 		report.Resolution = tensor.limit / scale
 		if err == nil {
 			report.Norm = math.Sqrt(tensor.squaredNorm)
-			meanSquare := noises[index].squaredNorm / float64(max(1, report.ElementCount))
-			report.NoiseDeviation = tensor.factor * math.Sqrt(meanSquare)
-			report.MaxNoiseDeviation = tensor.factor * noises[index].maxDeviation
 		}
 		reports = append(reports, report)
 	}
 	return reports, clipping, err
-}
-
-// noiseSummary holds the expectations of a tensor's noise before clipping.
-type noiseSummary struct {
-	squaredNorm, maxDeviation float64
-}
-
-// summarizeNoise returns a summary for each tensor.
-func (update *update) summarizeNoise() []noiseSummary {
-	summaries := make([]noiseSummary, len(update.tensors))
-	for _, block := range update.manifest.listBlocks() {
-		tensor := &update.tensors[block.tensorIndex]
-		summary := &summaries[block.tensorIndex]
-		if tensor.whitening != nil {
-			if block.start == 0 {
-				variances := tensor.whitening.computeVariances()
-				*summary = noiseSummary{sumValues(variances), math.Sqrt(slices.Max(variances))}
-			}
-			continue
-		}
-		tensor.visitBlock(block, func(buffer *blockBuffer) {
-			deviations := buffer.computeDeviations(tensor, update.encoding.NoiseRatio)
-			if tensor.minTrained >= 0 {
-				buffer.computeSumFactors()
-			}
-			swapVariances := buffer.computeSwapVariances(tensor)
-			for index, deviation := range deviations {
-				if tensor.minTrained >= 0 {
-					deviation = computeBoundedDeviation(deviation, buffer.trained[index], buffer.sumFactors[index])
-				}
-				if swapVariances != nil {
-					deviation = math.Sqrt(float64(deviation*deviation) + swapVariances[index])
-				}
-				summary.squaredNorm += float64(deviation * deviation)
-				summary.maxDeviation = max(summary.maxDeviation, deviation)
-			}
-		})
-	}
-	return summaries
 }
 
 func (tensor *tensorUpdate) reportDifferences() TensorReport {

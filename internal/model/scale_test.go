@@ -24,7 +24,7 @@ func TestErrorOfEachTensorFollowsItsOwnDifferences(t *testing.T) {
 	}
 	manifest, global := inferModel(buildModel(0))
 	trained := buildModel(1)
-	for memberCount, maxError := range map[int]float64{4: 0.45, 2400: 0.02} {
+	for memberCount, maxError := range map[int]float64{4: 1e-3, 2400: 0.02} {
 		encoding := newDefaultEncoding()
 		encoding.MemberCount = memberCount
 		computeError := func(next []byte, name string) float64 {
@@ -68,7 +68,7 @@ func TestUnnamedVariancesKeepTheirSignAndScale(t *testing.T) {
 			global, clipping = runRound(manifest, global, buildFile(nil, newF32("3", trained...)), encoding)
 			encoding.NormLevels = clipping.Levels
 			for index, actual := range readValues(global, "3") {
-				if actual < 0 || math.Abs(actual-trained[index]) > 0.75*trained[index]+0.001*slices.Max(trained) {
+				if actual < 0 || math.Abs(actual-trained[index]) > 0.01*trained[index]+0.001*slices.Max(trained) {
 					t.Fatalf("memberCount=%d, round %d: variance %d is %g, expected about %g",
 						memberCount, round, index, actual, trained[index])
 				}

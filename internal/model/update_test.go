@@ -144,10 +144,9 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 			}
 		}
 	}
-	encoding.NoiseRatio = 0.5
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "d55f048f3e2f5b189ac47a815d1584c083381f0791e2c54cb855682c03e75e71"
+	const expected = "5452c1729e7780a658eb4fbc9835b9a0fb66c33325b8bd1f30acb9ef0e769c2d"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
@@ -189,7 +188,7 @@ func BenchmarkRound(b *testing.B) {
 			}
 			manifest, global := inferModel(drawFile())
 			trained, weight := drawFile(), Weight{1, 2400}
-			encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, NoiseRatio: 0.5, MemberCount: 2400}
+			encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, MemberCount: 2400}
 			random := rand.NewChaCha8([32]byte{})
 			update := requireValue(encodeUpdate(manifest, global, trained, encoding, weight))
 			b.Run("EncodeUpdate", func(b *testing.B) {

@@ -11,8 +11,8 @@ import (
 const (
 	// dropTolerance is the share of a metric's range by which a score may be below the best without being a drop.
 	dropTolerance = 0.05
-	// dropDeviationCount widens that tolerance by standard deviations of the noise, because the best of many noisy
-	// scores is too high.
+	// dropDeviationCount widens that tolerance by standard deviations of the rounding to votes, because the best of
+	// many rounded scores is too high.
 	dropDeviationCount = 4
 	// noiseDeviationCount is the number of standard deviations in auditlog.MetricValue.Noise.
 	noiseDeviationCount = 2
@@ -43,7 +43,7 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 		}
 		metric := encoding.Metrics[index]
 		statedCoverage := mean.Coverage
-		if !encoding.HasExactCoverage && encoding.NoiseRatio > 0 {
+		if encoding.ComputeMaxWeightChange(0) > 0 {
 			// The log is permanent, so its readers could average the noise away. A step exceeds any one weight.
 			step := 2 * largestShare
 			statedCoverage = 1 - float64(step*math.Floor((1-mean.Coverage)/step))
@@ -78,8 +78,8 @@ func (closure *Closure) listWeights() (weights []model.Weight, largestShare floa
 	return weights, largestShare
 }
 
-// recordScore compares the score of the round's model, whose noise has deviation, with the best one. An improvement
-// within the noise does not count, or the luckiest of many worse models would become the best.
+// recordScore compares the score of the round's model, whose rounding has deviation, with the best one. An improvement
+// within that error does not count, or the luckiest of many worse models would become the best.
 func (state *State) recordScore(score, deviation float64) (isBest bool) {
 	summary := &state.evaluation
 	switch {

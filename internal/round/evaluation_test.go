@@ -10,12 +10,12 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-func TestEvaluationAllowsForNoiseAndIgnoresATallyWithExcessVotes(t *testing.T) {
+func TestEvaluationCountsDropsAndIgnoresATallyWithExcessVotes(t *testing.T) {
 	for _, test := range []struct {
 		score             float64
 		excessVoteCount   int32
 		expectedDropCount uint64
-	}{{score: 0.7}, {score: 0.68, expectedDropCount: 1}, {score: 0.99, excessVoteCount: 7}} {
+	}{{score: 0.86}, {score: 0.84, expectedDropCount: 1}, {score: 0.99, excessVoteCount: 7}} {
 		evaluation := evaluateScore(test.score, test.excessVoteCount, 0)
 		if (evaluation == nil) != (test.excessVoteCount > 0) ||
 			evaluation != nil && evaluation.DropRoundCount != test.expectedDropCount {
@@ -24,18 +24,16 @@ func TestEvaluationAllowsForNoiseAndIgnoresATallyWithExcessVotes(t *testing.T) {
 	}
 }
 
-// The mean of four equal workstations has a standard deviation of 0.04.
-func TestImprovementWithinTheNoiseDoesNotChangeTheBestModel(t *testing.T) {
-	for score, expected := range map[float64]bool{0.91: false, 0.97: false, 0.99: true} {
+func TestSmallImprovementChangesTheBestModel(t *testing.T) {
+	for score, expected := range map[float64]bool{0.899: false, 0.9: false, 0.901: true, 0.91: true} {
 		if evaluation := evaluateScore(score, 0, 0); evaluation.IsBest != expected {
 			t.Errorf("score %g gives %+v, expected IsBest=%t", score, evaluation, expected)
 		}
 	}
 }
 
-// With a deviation of 0.04, a score below 0.69 is a drop, and one above 0.77 is a recovery.
 func TestOnlyARecoveryResetsTheDropCount(t *testing.T) {
-	for score, expected := range map[float64]uint64{0.68: 3, 0.7: 2, 0.76: 2, 0.78: 0, 0.99: 0} {
+	for score, expected := range map[float64]uint64{0.84: 3, 0.8498: 2, 0.86: 0, 0.99: 0} {
 		if evaluation := evaluateScore(score, 0, 2); evaluation.DropRoundCount != expected {
 			t.Errorf("score %g after 2 drops gives DropRoundCount=%d, expected %d",
 				score, evaluation.DropRoundCount, expected)
@@ -45,7 +43,7 @@ func TestOnlyARecoveryResetsTheDropCount(t *testing.T) {
 
 // evaluateScore returns the evaluation of a round of four workstations, after a best score of 0.9.
 func evaluateScore(score float64, excessVoteCount int32, dropCount uint64) *auditlog.Evaluation {
-	const voteCount, scoreSpan = 1 << 14, 1.62
+	const voteCount, scoreSpan = 1 << 14, 1.25
 	forCount := int32(voteCount * (0.5 + (score-0.5)/scoreSpan))
 	fixture := newSizedFixture(repeatValue(1, 4))
 	fixture.Snapshot.Membership.Settings.Metrics = "accuracy:0:1"

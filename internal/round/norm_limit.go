@@ -12,7 +12,11 @@ import (
 func (state *State) GetEncoding() model.Encoding {
 	encoding := state.Study.Settings.GetEncoding(state.StudyState.NormLevels, len(state.Roster.Members))
 	encoding.ScaleLimit = state.Roster.ScaleLimit
-	encoding.HasExactCoverage = state.Snapshot.IsProtocol3()
+	if state.Snapshot.IsBeforeProtocol5() {
+		encoding.LegacyMetricNoise = &model.LegacyMetricNoise{
+			Ratio: state.Study.Settings.GetLegacyNoiseRatio(), HasExactCoverage: state.Snapshot.IsProtocol3(),
+		}
+	}
 	encoding.Round = state.Domain.Round
 	return encoding
 }

@@ -104,12 +104,12 @@ func (check *checker) checkHospital(log *replayedLog, summary hospitalSummary, c
 }
 
 // computeUpdateVariance returns the variance of a parameter in one update of a published round with equal weights.
-// The trainer's spread and the noise have a deviation of about trainerStep. The rounding to integers (docs/models.md)
+// The trainer's spread has a deviation of at most trainerStep. The rounding to integers (docs/models.md)
 // is far coarser for a small model under the first limit.
 func (round *roundLog) computeUpdateVariance() float64 {
-	const firstLimit, defaultScale, noisyNorm = 2, 1 << 26, 1.23
+	const firstLimit, defaultScale = 2, 1 << 26
 	roster := cmp.Or(round.roster, &entry{})
-	unit := cmp.Or(round.result.NormLimit, firstLimit) * noisyNorm * float64(roster.WorkstationCount) /
+	unit := cmp.Or(round.result.NormLimit, firstLimit) * float64(roster.WorkstationCount) /
 		cmp.Or(roster.ScaleLimit, defaultScale)
 	return trainerStep*trainerStep + min(unit*unit/4, unit*trainerStep)
 }

@@ -14,7 +14,7 @@ import (
 const tableRowFormat = "%5v  %8v  %8v  %7v  %8v  %v\n"
 
 // Run trains the synthetic diagnosis model and writes one line for each round to output, and progress to
-// progressOutput. It returns an error if a model of the ledger is not the mean of the clipped updates plus noise.
+// progressOutput. It returns an error if a model of the ledger is not the mean of the clipped updates.
 func Run(ctx context.Context, options Options, output, progressOutput io.Writer) error {
 	if err := options.Validate(); err != nil {
 		return err

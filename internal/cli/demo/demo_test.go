@@ -36,7 +36,7 @@ func TestDemoTrainsBetterModelThanLoneHospital(t *testing.T) {
 	if err != nil {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
-	if rows := regexp.MustCompile(`(?m)^ +[1-4] +19 +1 .* within the noise bound`).FindAll(output, -1); len(rows) != 4 {
+	if rows := regexp.MustCompile(`(?m)^ +[1-4] +19 +1 .* within the rounding bound`).FindAll(output, -1); len(rows) != 4 {
 		t.Errorf("%d rounds have 19 credits, 1 dropout and a checked model, expected 4:\n%s", len(rows), output)
 	}
 	if !regexp.MustCompile(`(?m)^Dashboard of hospital-0: http://127\.0\.0\.1:\d+$`).Match(output) {
@@ -57,22 +57,12 @@ func TestDemoTrainsBetterModelThanLoneHospital(t *testing.T) {
 	}
 }
 
-// The default noise would hide one missing update of 19. Without it, only rounding remains.
-func TestDemoWithoutNoiseGivesTheExactMean(t *testing.T) {
-	t.Parallel()
-	output, err := newDemoCommand(t, t.TempDir(),
-		"--validators", "4", "--workstations", "20", "--rounds", "1").CombinedOutput()
-	if err != nil || !regexp.MustCompile(`(?m)^ +1 +19 +1 .* 0\.000, within the noise bound 0\.001$`).Match(output) {
-		t.Errorf("error is %v, expected 19 credits and a distance of 0.000:\n%s", err, output)
-	}
-}
-
 func TestDemoWithMembersGivesTheExactMean(t *testing.T) {
 	t.Parallel()
 	output, err := newDemoCommand(t, t.TempDir(), "--validators", "4", "--members", "3", "--workstations", "20",
 		"--rounds", "1").CombinedOutput()
-	if err != nil || !regexp.MustCompile(`(?m)^ +1 +19 +1 .* 0\.000, within the noise bound 0\.001$`).Match(output) {
-		t.Errorf("error is %v, expected 19 credits and a distance of 0.000:\n%s", err, output)
+	if err != nil || !regexp.MustCompile(`(?m)^ +1 +19 +1 .* within the rounding bound .*e-0[4-9]$`).Match(output) {
+		t.Errorf("error is %v, expected 19 credits and a bound below 0.001:\n%s", err, output)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestMaliciousWorkstationIsCaught(t *testing.T) {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
 	expected := `(?m)^ +2 +11 +1 .* skipped: .*\n.* two mask layers(.*\n)+ +3 +11 +1 .* skipped: (.*\n)+` +
-		` +hospital-3 is found guilty(.*\n)+ +4 +9 +0 .* within the noise bound`
+		` +hospital-3 is found guilty(.*\n)+ +4 +9 +0 .* within the rounding bound`
 	if !regexp.MustCompile(expected).Match(output) {
 		t.Errorf("the output does not match %s:\n%s", expected, output)
 	}

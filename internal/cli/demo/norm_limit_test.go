@@ -48,11 +48,3 @@ func TestAgentsAreClippedOnceAndThenRaiseTheLimit(t *testing.T) {
 		}
 	}
 }
-
-func TestAgentsAddFreshNoiseByDefault(t *testing.T) {
-	t.Parallel()
-	first := trainToward(t, t.TempDir(), 0.01, "--rounds=1")
-	if second := trainToward(t, t.TempDir(), 0.01, "--rounds=1"); math.Abs(first-second) < 1e-7 {
-		t.Errorf("two consortia both end at %g, expected different noise", first)
-	}
-}

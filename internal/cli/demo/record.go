@@ -76,11 +76,11 @@ func (record *roundRecord) checkResult(settings membership.Settings) (comment st
 		return fmt.Sprintf("not compared: %s does not step by the mean", settings.ServerOptimizer), nil
 	}
 	deviation, err := record.compareWithAverage(settings)
-	return fmt.Sprintf("%.3f, within the noise bound %.3f", deviation.Distance, deviation.Bound), err
+	return fmt.Sprintf("%.1e, within the rounding bound %.1e", deviation.Distance, deviation.Bound), err
 }
 
 // compareWithAverage returns an error unless a published round has moved the model by the mean of the clipped updates
-// that have a receipt, within the bound on noise and rounding.
+// that have a receipt, within the bound on rounding.
 func (record *roundRecord) compareWithAverage(settings membership.Settings) (synthetic.Deviation, error) {
 	result := record.result
 	settings.NormLimit = record.maxNormLimit

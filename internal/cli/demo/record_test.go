@@ -36,7 +36,7 @@ func TestComparisonDetectsWrongModelAndWrongCount(t *testing.T) {
 			},
 			globalModel: initialModel, nextModel: nextModel, creditedUpdates: updates, maxNormLimit: 16,
 		}
-		_, err = record.checkResult(membership.Settings{NoiseRatio: new(0.1)})
+		_, err = record.checkResult(membership.Settings{})
 		if (err == nil) != (test.expectedError == "") ||
 			err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%+v: error is %v", test, err)

@@ -84,8 +84,8 @@ func (network *network) countCorrectDiagnoses(scans []scan) (count int) {
 	return count
 }
 
-// Deviation is the L2 distance of a model from the mean of the clipped updates, with the most that noise and rounding
-// can explain.
+// Deviation is the L2 distance of a model from the mean of the clipped updates, with the most that rounding can
+// explain.
 type Deviation struct {
 	Distance, Bound float64
 }
@@ -97,8 +97,7 @@ type ClippedUpdate struct {
 }
 
 // CompareWithAverage compares next with global plus the exact mean of the credited workstations' updates.
-// encoding.NormLimit is the largest limit of any tensor. For a correct next, Distance exceeds Bound with a probability
-// below 10⁻⁹.
+// encoding.NormLimit is the largest limit of any tensor.
 func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding model.Encoding) (Deviation, error) {
 	count := len(updates)
 	if count < 1 || count > encoding.MemberCount {
@@ -110,42 +109,25 @@ func CompareWithAverage(global, next []byte, updates []ClippedUpdate, encoding m
 		return Deviation{}, err
 	}
 	manifest := newManifest()
-	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
-	// Under this limit, ReportUpdate gives the noise before clipping.
-	unclipped := model.Encoding{NormLimit: model.MaxNormLimit, NoiseRatio: encoding.NoiseRatio, MemberCount: count}
 	expected := slices.Clone(globalValues)
-	// Both are means over the updates: of the noise's squared norm, and of its largest variance in any coordinate.
-	var squaredNoiseNorm, maxVariance float64
 	for _, update := range updates {
-		reports, _, err := manifest.ReportUpdate(global, update.Trained, unclipped, weight)
+		trainedValues, err := decodeParameters(update.Trained)
 		if err != nil {
 			return Deviation{}, err
 		}
-		trainedValues := requireValue(decodeParameters(update.Trained))
 		index := 0
-		maxDeviation := 0.0
-		for _, report := range reports {
-			factor := cmp.Or(update.TensorFactors[report.Name], 1)
-			for range report.ElementCount {
+		for _, spec := range manifest.Tensors {
+			factor := cmp.Or(update.TensorFactors[spec.Name], 1)
+			for range spec.CountElements() {
 				expected[index] += factor * (trainedValues[index] - globalValues[index]) / float64(count)
 				index++
 			}
-			termNorm := encoding.NoiseRatio * factor * report.Norm
-			squaredNoiseNorm += 2 * termNorm * termNorm / float64(count)
-			maxDeviation = max(maxDeviation, factor*report.MaxNoiseDeviation)
 		}
-		maxVariance += maxDeviation * maxDeviation / float64(count)
 	}
-	weight.SampleCount = uint64(count)
+	credited := model.Weight{SampleCount: uint64(count), TotalSampleCount: uint64(encoding.MemberCount)}
 	magnitude := max(slices.Max(nextValues), -slices.Min(nextValues))
-	rootLength := math.Sqrt(float64(len(expected)))
-	roundingBound := rootLength * manifest.GetRoundingBound(0, encoding, weight, count, magnitude)
-	// The norm of independent normal values exceeds its root mean square by t times their largest deviation with a
-	// probability of at most exp(-t²/2).
-	noiseBound := (math.Sqrt(squaredNoiseNorm) + 6.5*math.Sqrt(maxVariance)) / math.Sqrt(float64(count))
-	// An update that its noise takes beyond the budget is scaled down, on average by at most this distance.
-	scalingBound := math.Sqrt(maxVariance) / 2
-	return Deviation{computeDistance(nextValues, expected), noiseBound + scalingBound + roundingBound}, nil
+	bound := math.Sqrt(float64(len(expected))) * manifest.GetRoundingBound(0, encoding, credited, count, magnitude)
+	return Deviation{computeDistance(nextValues, expected), bound}, nil
 }
 
 func computeDistance(left, right []float64) float64 {

@@ -55,7 +55,7 @@ type trainedModel struct {
 	weight   model.Weight
 }
 
-// aggregateModels clips, adds noise and adapts the limits as a ledger with the default settings does.
+// aggregateModels clips and adapts the limits as a ledger with the default settings does.
 func (federation *federation) aggregateModels(models []trainedModel, roundNumber int) (updates []ClippedUpdate) {
 	manifest := newManifest()
 	encoding := federation.getEncoding()
@@ -112,7 +112,7 @@ func (federation *federation) runRound(t *testing.T, roundNumber int) {
 		roundNumber, requireValue(MeasureAccuracy(federation.global, federation.hospitalCount)), limits, deviation)
 }
 
-func TestClippingAndNoiseCostAtMostOnePoint(t *testing.T) {
+func TestEncodingCostsAtMostHalfAPoint(t *testing.T) {
 	const roundCount = 8
 	plain, encoded := newFederation(), newFederation()
 	for index := range roundCount {
@@ -123,7 +123,7 @@ func TestClippingAndNoiseCostAtMostOnePoint(t *testing.T) {
 	for index := range roundCount {
 		encoded.runRound(t, index+1)
 	}
-	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)) - 0.01
+	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)) - 0.005
 	if actual := requireValue(MeasureAccuracy(encoded.global, encoded.hospitalCount)); actual < expected {
 		t.Errorf("accuracy=%.3f, expected at least %.3f", actual, expected)
 	}

@@ -29,12 +29,6 @@ var unstableMembers = map[string]string{
 var unstableUses = map[string]bool{
 	// The ledger ID is the hash of the charter's CBOR, not of the file.
 	"internal/membership/genesis.go encoding/json.MarshalIndent": true,
-	// Only a workstation computes its noise.
-	"internal/model/noise.go math.Erfinv":            true,
-	"internal/model/noise_non_negative.go math.Erfc": true,
-	"internal/model/noise_decoy.go math.Log":         true,
-	"internal/model/noise_whitening.go math.Log":     true,
-	"internal/model/noise_non_negative.go math.Exp":  true,
 }
 
 // listExecutionPackages returns package round and all packages of this module that it depends on.

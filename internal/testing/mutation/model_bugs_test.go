@@ -10,7 +10,7 @@ var modelBugs = []bug{{
 	original: "if test.Norm > test.Budget {", replacement: "if false {",
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
-	name: "rounding to nearest", file: "model/noise_allocation.go",
+	name: "rounding to nearest", file: "model/rounding.go",
 	original:    "words := source.drawWords(len(differences))",
 	replacement: "words := source.drawWords(len(differences)); for index := range words { words[index] = 1 << 31 }",
 	detectors:   []string{"model.TestSmallStepsOfManyMembersAddUp"},

@@ -40,10 +40,6 @@ var privacyBugs = []bug{{
 	original: "info, ephemeralKey[:], recipient[:]", replacement: "info, recipient[:]",
 	detectors: []string{"secagg/escrow.TestAlteredCiphertextDoesNotDecrypt"},
 }, {
-	name: "no noise by default", file: "membership/encoding.go",
-	original: "defaultNoiseRatio      = 0.5", replacement: "defaultNoiseRatio = 0.0",
-	detectors: []string{"testing/privacy.TestDifferencingAfterARollback"},
-}, {
 	name: "countersignatures are unlimited", file: "../workstation/update.go",
 	original: "count < maxCountersignCount", replacement: "count >= 0",
 	detectors: []string{"../workstation.TestGatewayGetsALimitedNumberOfCountersignatures"},
@@ -74,10 +70,6 @@ var privacyBugs = []bug{{
 	original: "record.Reason = withheldTrainerReason", replacement: "record.Reason += withheldTrainerReason",
 	detectors: []string{"agent.TestFailureOnTheSocketIsRecordedAndCostsOneRound"},
 }, {
-	name: "one inflated channel takes the noise of the others", file: "model/noise_allocation.go",
-	original: "math.Sqrt(square+spread)", replacement: "math.Sqrt(2*spread)",
-	detectors: []string{"model.TestInflatedChannelDoesNotTakeTheNoiseOfOthers"},
-}, {
 	name: "a backup ignores its recipients", file: "cli/operator/backup.go",
 	original: "source.options.Keyring.Encrypt(output, writeFiles)", replacement: "writeFiles(output)",
 	detectors: []string{"cli/operator.TestEncryptedBackupNeedsOnlyOneRecipientsKey"},
@@ -91,20 +83,7 @@ var privacyBugs = []bug{{
 	replacement: "mean.Coverage < largestShare/2",
 	detectors:   []string{"node.TestMetricIsPublishedOnlyIfMostWorkstationsReportIt"},
 }, {
-	name: "study: metrics have no noise", file: "model/metrics.go",
-	original:    "metricNoiseDeviation * math.Sqrt(drawCount)",
-	replacement: "0 * math.Sqrt(drawCount)",
-	detectors:   []string{"model.TestAggregatesExposeNoSingleMetric"},
-}, {
-	name: "study: the noise covers only the elements that have changed much", file: "model/noise_allocation.go",
-	original: "math.Sqrt(square+spread)", replacement: "math.Sqrt(square+0*spread)",
-	detectors: []string{"model.TestDifferencingExposesNoTensor"},
-}, {
-	name: "inactive elements get no noise", file: "model/noise_floor.go",
-	original: "maxFloorNorm = 2", replacement: "maxFloorNorm = 0",
-	detectors: []string{"model.TestTwoModelsDoNotShowWhichElementsOneWorkstationHas"},
-}, {
-	name: "the noise has no decoys", file: "model/noise_decoy.go",
-	original: "decoyShare = 0.5", replacement: "decoyShare = 0.0",
-	detectors: []string{"model.TestRowNormsDoNotShowTheRareCodesOfAnEmbedding"},
+	name: "study: the weights of reports are exact", file: "model/metrics.go",
+	original: "coverage = 1 + float64(weightWidth*", replacement: "coverage = 1 + float64(0*weightWidth*",
+	detectors: []string{"model.TestAggregateDoesNotNameTheWorkstationWithoutAReport"},
 }}

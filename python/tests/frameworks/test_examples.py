@@ -15,7 +15,6 @@ import pytest
 import safetensors.numpy
 
 from local_consortium import WORKSTATION_COUNT
-from noise_reference import Noise, check_decoy_scores, compute_noise, compute_normal_scores, subsample_decoy_scores
 
 REPOSITORY = Path(__file__).parents[3]
 # Runs the trainer and keeps its files, so that the test can average the same updates in the clear.
@@ -77,13 +76,13 @@ def compute_factors(norms: Any) -> Any:
 
 
 def matches_clipping(factors: Any, relative_norms: Any) -> bool:
-    # An update that its noise takes beyond the budget is scaled down with that noise, most in a small model.
+    # An update that its rounding takes beyond the budget is scaled down.
     scalings = factors / compute_factors(relative_norms)
-    return bool(0.5 < scalings[0] < 1 + 1e-6 and np.allclose(scalings, scalings[0], rtol=1e-6))
+    return bool(0.999 < scalings[0] < 1 + 1e-6 and np.allclose(scalings, scalings[0], rtol=1e-6))
 
 
 def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> Any:
-    """Require that the next model is the mean of the clipped updates, with the documented limits and noise.
+    """Require that the next model is the mean of the clipped updates, with the documented limits.
 
     The levels depend on which quorum reports first, so possible_levels has one row for each outcome. The result is
     possible_levels of the next round.
@@ -119,34 +118,19 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
     limits = np.max([compute_limits(tensors, levels) for levels in possible_levels], axis=0)
 
     steps: dict[str, Any] = dict.fromkeys(names, 0.0)
-    noises: dict[str, list[Noise]] = {name: [] for name in names}
     for index, (update, factors) in enumerate(zip(updates, all_factors, strict=True)):
         print(f"round {round_number}, {counts[index]} samples: smallest clipping factor {factors.min():.2g}")
         for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
             trained = update[name].astype(np.float64)
             steps[name] += factor * (trained - previous[name]).ravel()
-            is_statistic = name.endswith(("running_mean", "running_var"))
-            noises[name].append(compute_noise(previous[name], trained, is_statistic=is_statistic, factor=factor))
 
-    errors = {}
     for name, limit in zip(names, limits, strict=True):
         values = previous[name].astype(np.float64).ravel()
         expected = values + steps[name]
         if name.endswith("running_var"):
             expected = np.maximum(expected, values / 4)
-        # Rounding to integers and to the dtype exceeds the noise in a tensor that has hardly changed.
-        rounding_variances = WORKSTATION_COUNT * np.square(1.23 * limit / 2**26) / 6
-        rounding_variances += np.square(np.spacing(following[name]).astype(np.float64)).ravel() / 12
-        errors[name] = compute_normal_scores(following[name].ravel() - expected, noises[name], rounding_variances)
-        np.testing.assert_array_less(np.abs(errors[name]), 7, err_msg=name)
-    # The floor on variances cuts off one side of their noise.
-    names = [name for name in names if not name.endswith("running_var")]
-    noise, step = (np.concatenate([arrays[name] for name in names]) for arrays in (errors, steps))
-    for name in names:
-        check_decoy_scores(errors[name], noises[name])
-    scores = np.concatenate([subsample_decoy_scores(errors[name], noises[name]) for name in names])
-    assert abs(np.linalg.norm(scores) - np.sqrt(scores.size)) < 4 + 0.001 * np.sqrt(scores.size)
-    assert abs(noise @ step) / np.linalg.norm(step) < 7, "the step has the wrong length"
+        bound = WORKSTATION_COUNT * limit / 2**26 + np.spacing(np.abs(following[name])).astype(np.float64).ravel()
+        np.testing.assert_array_less(np.abs(following[name].ravel() - expected), bound, err_msg=name)
     next_levels = [
         list(map(adapt_level, levels, np.transpose(reports)))
         for levels in possible_levels

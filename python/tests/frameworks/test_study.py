@@ -36,7 +36,7 @@ def test_study_example(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert f"of round {best_round} (manifest" in output
     exported_accuracy = json.loads(output.splitlines()[-1])["accuracy"]
     assert exported_accuracy > 0.8
-    # The noise of four workstations is at most 0.085, and exceeds 0.08 in 2 of 100,000 evaluations.
+    # The workstations evaluate on their own scans.
     assert exported_accuracy == pytest.approx(float(best_accuracy), abs=0.08)
     for name in ("north", "east", "south", "west"):
         learning_rates = re.findall(r"learning_rate=(\S+)", (directory / f"{name}-trainer.log").read_text())

@@ -1,0 +1,39 @@
+package model
+
+import "math"
+
+// Protocols 3 and 4 added noise to each score. Their rounds replay to the same evaluations with the formulas here.
+const (
+	legacyDrawCount      = 5
+	legacyScoreDeviation = 0.16
+)
+
+// LegacyMetricNoise is the noise on the metrics of a round of protocol 3 or 4.
+type LegacyMetricNoise struct {
+	// Ratio is the former setting noise_ratio.
+	Ratio float64
+	// HasExactCoverage selects the tallies of protocol 3, in which the weights of reports have no noise.
+	HasExactCoverage bool
+}
+
+func (noise *LegacyMetricNoise) getWeightNoise() float64 {
+	if noise.HasExactCoverage {
+		return 0
+	}
+	return min(maxWeightNoise, noise.Ratio/2)
+}
+
+func (noise *LegacyMetricNoise) getScoreSpan() float64 {
+	return 1 + float64(2*noise.Ratio*legacyScoreDeviation*math.Sqrt(3*legacyDrawCount))
+}
+
+// getScoreVariance returns the variance, in votes, that a workstation of weight added to a score's tally if it reported
+// with the probability coverage.
+func (noise *LegacyMetricNoise) getScoreVariance(weight Weight, memberCount int, coverage float64) float64 {
+	otherWeight := float64(weight.TotalSampleCount-weight.SampleCount) / float64(weight.SampleCount)
+	otherDrawCount := 4 * otherWeight * otherWeight / float64(3*max(1, memberCount-1))
+	drawCount := max(1, legacyDrawCount-otherDrawCount)
+	reported := weight.getVoteCount() * (noise.Ratio * legacyScoreDeviation * math.Sqrt(drawCount))
+	missing := weight.getVoteCount() * (noise.Ratio * legacyScoreDeviation * math.Sqrt(max(2, drawCount)))
+	return float64(coverage*reported*reported) + float64((1-coverage)*missing*missing)
+}
