@@ -33,7 +33,10 @@ from the common fit, and is now 2·10⁻⁶. The three differencing tests assert
 ## What stays
 
 - **The noise on a metric's weight,** up to a quarter, now whatever the settings. Weights are public, so an exact coverage would name the workstation without a report.
-  Equal reports still give their exact value. Unequal ones of four sites vary by 0.054 of their deviation.
+  That alone still moved the mean of four unequal sites by up to 0.03, three times the improvement that `best` had missed, and the simulator's check of the mean failed.
+  So a third tally, of 64 KiB, has the exact weights, and a workstation without a report makes it invalid and adds a random number of votes.
+  The noise thus counts only in a round with a missing report. Validators now learn how many workstations have not reported, so a
+  workstation that never reports is named by a round that it misses. That round also gives its whole update.
 - **Element limits,** which `noise_ratio=0` used to switch off for weights, and **`truncateNearZero`**.
 - **`legacy_metrics.go`.** Evaluations of protocols 3 and 4 are log entries that depend on the noise's variance. Nothing else
   is needed for replay: a result holds the digest of its model, and an upgrade fails the open round, so no validator applies an aggregate of an earlier protocol.

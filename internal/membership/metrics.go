@@ -20,6 +20,9 @@ func (settings *Settings) ListMetrics() []model.Metric {
 
 // GetUpdateLength returns the number of integers in an update or an aggregate of manifest.
 func (settings *Settings) GetUpdateLength(manifest *model.Manifest) int {
+	if settings.isBeforePrivacyPolicies() {
+		return manifest.GetLegacyUpdateLength(settings.ListMetrics())
+	}
 	return manifest.GetUpdateLength(settings.ListMetrics())
 }
 

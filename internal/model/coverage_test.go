@@ -10,20 +10,34 @@ import (
 )
 
 func TestAggregateDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
-	if err := checkMissingReportIsHidden(200, 1); err != nil {
-		t.Error(err)
+	for name, countVotes := range map[string]voteCounter{"coverage": countCoverageVotes, "exact": countExactVotes} {
+		if err := checkMissingReportIsHidden(200, 1, countVotes); err != nil {
+			t.Errorf("tally %s: %v", name, err)
+		}
 	}
 }
 
 func TestAveragedAggregatesDoNotNameTheWorkstationWithoutAReport(t *testing.T) {
 	knownissue.ExpectFailure(t, "the mean coverage of many rounds names the workstation", func() error {
-		return checkMissingReportIsHidden(24, 50)
+		return checkMissingReportIsHidden(24, 50, countCoverageVotes)
 	})
+}
+
+// voteCounter reads the weight of the reports from the coordinates of one metric.
+type voteCounter func(coordinates []int32) int32
+
+func countCoverageVotes(coordinates []int32) int32 { return SumMetrics(coordinates)[0].Coverage.For }
+
+func countExactVotes(coordinates []int32) (count int32) {
+	for _, votes := range coordinates[2*tallyLength:] {
+		count += max(0, votes)
+	}
+	return count
 }
 
 // checkMissingReportIsHidden acts drawCount times as a hospital that averages the raw aggregates of roundCount rounds,
 // and takes the workstation whose public weight is nearest to the missing coverage.
-func checkMissingReportIsHidden(drawCount, roundCount int) error {
+func checkMissingReportIsHidden(drawCount, roundCount int, countVotes voteCounter) error {
 	const totalSampleCount = 7320
 	sampleCounts := []float64{410, 1250, 730, 980, 560, 1420, 860, 1110}
 	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
@@ -42,7 +56,7 @@ func checkMissingReportIsHidden(drawCount, roundCount int) error {
 			weight := Weight{uint64(count), totalSampleCount}
 			for range roundCount {
 				requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
-				coverage := float64(SumMetrics(update[1:])[0].Coverage.For) / rosterVoteCount
+				coverage := float64(countVotes(update[1:])) / rosterVoteCount
 				missingCount -= coverage * totalSampleCount / float64(roundCount)
 			}
 		}

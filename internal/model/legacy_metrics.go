@@ -37,3 +37,8 @@ func (noise *LegacyMetricNoise) getScoreVariance(weight Weight, memberCount int,
 	missing := weight.getVoteCount() * (noise.Ratio * legacyScoreDeviation * math.Sqrt(max(2, drawCount)))
 	return float64(coverage*reported*reported) + float64((1-coverage)*missing*missing)
 }
+
+// GetLegacyUpdateLength is GetUpdateLength for protocols 3 and 4, whose metrics had two tallies.
+func (manifest *Manifest) GetLegacyUpdateLength(metrics []Metric) int {
+	return manifest.CountParameters() + 2*tallyLength*len(metrics)
+}

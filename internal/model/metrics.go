@@ -19,7 +19,7 @@ const (
 	// MaxUpdateLength is the largest result of GetUpdateLength.
 	MaxUpdateLength = MaxParameterCount + MaxMetricCount*coordinatesPerMetric
 
-	coordinatesPerMetric = 2 * tallyLength
+	coordinatesPerMetric = 3 * tallyLength
 
 	// maxWeightNoise is the largest relative change of a report's weight. Weights are public, so their exact sum would
 	// name the workstations without a report (journal/bug-coverage-named-a-workstation.md).
@@ -44,10 +44,12 @@ func (metric Metric) ComputeValue(score float64) float64 {
 
 // MetricTallies is the aggregate of one metric.
 type MetricTallies struct {
-	// Score has the score of each workstation, with 1/2 in place of a missing report.
+	// Score has the score of each workstation, with the factor on its weight, and 1/2 in place of a missing report.
 	Score Tally `cbor:",omitzero"`
 	// Coverage has the random factor on the weight of each report, whose mean is 1, and 0 for each missing one.
 	Coverage Tally `cbor:",omitzero"`
+	// Exact has the scores at their exact weights. It is zero unless all have reported, because it would name the rest.
+	Exact Tally `cbor:",omitzero"`
 }
 
 // MetricSums holds the tallies of each metric of an aggregate, and then zeros.
@@ -57,7 +59,7 @@ type MetricSums [MaxMetricCount]MetricTallies
 type MetricMean struct {
 	// Score is from 0 for Metric.Worst to 1 for Metric.Best.
 	Score float64
-	// Coverage is the share of the credited weight that has reported the metric, with noise.
+	// Coverage is the share of the credited weight that has reported the metric, with noise unless all have.
 	Coverage float64
 }
 
@@ -104,16 +106,17 @@ func (encoding Encoding) GetMeanDeviation(weights []Weight, coverage float64) fl
 	return math.Sqrt(variance) / (voteCount * coverage)
 }
 
-// SumMetrics returns the tallies in the coordinates of an aggregate that follow those of the model. Both tallies of a
-// metric with an impossible slot are zero.
+// SumMetrics returns the tallies in the coordinates of an aggregate that follow those of the model. A tally with an
+// impossible slot is zero, and so are Score and Coverage if the other one has such a slot.
 func SumMetrics(coordinates []int32) (sums MetricSums) {
 	for index := range len(coordinates) / coordinatesPerMetric {
 		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]
 		score, isScoreValid := sumVotes(slots[:tallyLength])
-		coverage, isCoverageValid := sumVotes(slots[tallyLength:])
+		coverage, isCoverageValid := sumVotes(slots[tallyLength:][:tallyLength])
 		if isScoreValid && isCoverageValid {
 			sums[index] = MetricTallies{Score: score, Coverage: coverage}
 		}
+		sums[index].Exact, _ = sumVotes(slots[2*tallyLength:])
 	}
 	return sums
 }
@@ -123,6 +126,11 @@ func SumMetrics(coordinates []int32) (sums MetricSums) {
 func (encoding Encoding) DecodeMetrics(sums MetricSums, credited Weight) []MetricMean {
 	means := make([]MetricMean, len(encoding.Metrics))
 	for index := range means {
+		if exact := sums[index].Exact; exact != (Tally{}) && exact.isWithin(credited, encoding.MemberCount, 1) {
+			voteCount := float64(exact.For) + float64(exact.Against)
+			means[index] = MetricMean{float64(exact.For) / voteCount, min(1, voteCount/credited.getVoteCount())}
+			continue
+		}
 		score, coverage := sums[index].Score, sums[index].Coverage
 		if !score.isWithin(credited, encoding.MemberCount, 1) ||
 			!coverage.isWithin(credited, encoding.MemberCount, 1+encoding.getWeightNoise()) {
@@ -197,7 +205,12 @@ func (update *update) drawMetricIntegers(destination []int32, random io.Reader) 
 		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]
 		castVotes(slots[:tallyLength], voteCount, 0.5+offset/update.encoding.getScoreSpan(), generator)
 		coverageVoteCount := roundRandomly((1+weightNoise)*float64(voteCount), generator)
-		castVotes(slots[tallyLength:], coverageVoteCount, coverage/(1+weightNoise), generator)
+		castVotes(slots[tallyLength:][:tallyLength], coverageVoteCount, coverage/(1+weightNoise), generator)
+		if report.isReported {
+			castVotes(slots[2*tallyLength:], voteCount, report.score, generator)
+		} else {
+			invalidateTally(slots[2*tallyLength:], update.encoding.MemberCount, generator)
+		}
 	}
 	return nil
 }

@@ -111,3 +111,43 @@ func TestForgedVotesDiscardAMetric(t *testing.T) {
 		}
 	}
 }
+
+func TestMeanIsExactIfAllReportAndTheExactTallyIsInvalidOtherwise(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
+	encoding := newDefaultEncoding()
+	encoding.Metrics = testMetrics[:1]
+	random := rand.NewChaCha8([32]byte{})
+	update := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
+	sumMetrics := func(reports ...string) MetricSums {
+		aggregate := make([]int32, len(update))
+		for member, report := range reports {
+			trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
+			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{uint64(member + 1), 10}, random))
+			for index, value := range update {
+				aggregate[index] += value
+			}
+		}
+		return SumMetrics(aggregate[1:])
+	}
+	for range 20 {
+		mean := encoding.DecodeMetrics(sumMetrics("0.1", "0.9", "0.5", "1"), Weight{10, 10})[0]
+		if math.Abs(mean.Score-0.74) > 3e-4 || mean.Coverage < 0.999 {
+			t.Fatalf("mean=%+v, expected the score 0.74 with coverage 1", mean)
+		}
+		if sums := sumMetrics("nan", "0.9", "0.5", "1")[0]; sums.Exact != (Tally{}) || sums.Score == (Tally{}) {
+			t.Fatalf("sums=%+v with a missing report, expected only the tallies with noise", sums)
+		}
+	}
+}
+
+func TestForgedExactTallyIsIgnored(t *testing.T) {
+	encoding := newDefaultEncoding()
+	encoding.Metrics = testMetrics[:1]
+	aggregate := sumReports(encoding, 4, rand.NewChaCha8([32]byte{}))
+	for slot := range slotCount {
+		aggregate[2*tallyLength+slotCount+slot]++
+	}
+	if mean := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4})[0]; math.Abs(mean.Score-0.95) > 1e-3 {
+		t.Errorf("mean=%+v, expected the score 0.95", mean)
+	}
+}

@@ -76,3 +76,12 @@ func (tally Tally) isWithin(credited Weight, memberCount int, voteFactor float64
 	maxCount := credited.getVoteCount() + float64(6*getVoteDeviation(memberCount))
 	return float64(tally.For)+float64(tally.Against) <= voteFactor*maxCount
 }
+
+// invalidateTally overwrites the tallyLength slots so that sumVotes refuses the aggregate. A random number of votes, up
+// to 16 times those of an average member, hides the weight that is missing from its totals.
+func invalidateTally(slots []int32, memberCount int, random *rand.Rand) {
+	// The votes of a whole roster leave a slot below this count, except with a probability below 10⁻²⁰.
+	const maxSlotVoteCount = 64
+	castVotes(slots, random.IntN(1+16*rosterVoteCount/max(8, memberCount)), random.Float64(), random)
+	slots[random.IntN(tallyLength)] = -maxSlotVoteCount
+}

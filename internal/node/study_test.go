@@ -108,7 +108,7 @@ func (cluster studyCluster) waitForChange() { cluster.RunFor(nodetest.PhaseTimeo
 func TestMetricIsPublishedOnlyIfMostWorkstationsReportIt(t *testing.T) {
 	cluster := newStudyCluster(t, model.FedAvg)
 	evaluation := cluster.runRound("0.2", "0.4", "1.2", "").Evaluation
-	// Each weight changes by up to 3/16, and the stated coverage is rounded up.
+	// With a missing report, each weight changes by up to 3/16, and the stated coverage is rounded up.
 	if evaluation == nil || evaluation.ModelDigest != cluster.Genesis.Model ||
 		math.Abs(evaluation.Metrics[0].Value.GetValue()-0.6) > 0.09 || evaluation.Metrics[0].Coverage != "1" {
 		t.Errorf("evaluation is %+v, expected a loss of about 0.6 with coverage 1 for the first model", evaluation)
@@ -118,9 +118,8 @@ func TestMetricIsPublishedOnlyIfMostWorkstationsReportIt(t *testing.T) {
 	}
 }
 
-// The honest loss is 1.6 of 2, so a quarter of the weight can lower the mean to 1.2, or to 1.076 if the noise on the
-// weights favors it most. The faulty workstation spends its whole norm budget on a combination of the reports of the
-// best and the worst loss.
+// The honest loss is 1.6 of 2, so a quarter of the weight can lower the mean to 1.2. The faulty workstation spends its
+// whole norm budget on a combination of the reports of the best and the worst loss.
 func TestFaultyWorkstationMovesAMetricByAtMostItsWeight(t *testing.T) {
 	cluster := newStudyCluster(t, model.FedAvg)
 	for _, test := range []struct{ bestFactor, worstFactor int32 }{{1, 0}, {2, 0}, {1, -1}, {0, -2}, {2, -1}} {
@@ -136,8 +135,8 @@ func TestFaultyWorkstationMovesAMetricByAtMostItsWeight(t *testing.T) {
 			return update
 		}).Evaluation
 		isValidReport := test.bestFactor == 1 && test.worstFactor == 0
-		if evaluation == nil && isValidReport || evaluation != nil && evaluation.Metrics[0].Value.GetValue() < 1.075 {
-			t.Errorf("%+v gives the evaluation %+v, expected a loss above 1.075, or none for an invalid report",
+		if evaluation == nil && isValidReport || evaluation != nil && evaluation.Metrics[0].Value.GetValue() < 1.199 {
+			t.Errorf("%+v gives the evaluation %+v, expected a loss of 1.2, or none for an invalid report",
 				test, evaluation)
 		}
 	}

@@ -37,6 +37,7 @@ func TestLoggedEvaluationIsTheSameWhicheverWorkstationOmitsItsReport(t *testing.
 func TestNoiseOnTheWeightDoesNotPublishALoneReport(t *testing.T) {
 	const voteCount = (1 << 14) * 1000 / 2200
 	fixture := newSizedFixture(repeatValue(1, 4))
+	fixture.Snapshot.Version = round.SnapshotVersion
 	fixture.Snapshot.Membership.Settings.Metrics = "auroc:0:1"
 	fixture.Snapshot.Membership.Settings.WeightCapRatio = 10
 	fixture.State, _ = round.Open(fixture.Snapshot)

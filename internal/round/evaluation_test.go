@@ -46,6 +46,7 @@ func evaluateScore(score float64, excessVoteCount int32, dropCount uint64) *audi
 	const voteCount, scoreSpan = 1 << 14, 1.25
 	forCount := int32(voteCount * (0.5 + (score-0.5)/scoreSpan))
 	fixture := newSizedFixture(repeatValue(1, 4))
+	fixture.Snapshot.Version = round.SnapshotVersion
 	fixture.Snapshot.Membership.Settings.Metrics = "accuracy:0:1"
 	fixture.Snapshot.Evaluation = protocol.EvaluationSummary{BestModel: wire.Digest{1}, BestScore: 0.9}
 	fixture.Snapshot.Evaluation.DropRoundCount = dropCount

@@ -16,7 +16,7 @@ import (
 
 const studyMetricName = "accuracy"
 
-// GenerateStudySchedule is GenerateSchedule with FedAdam, a metric without noise, and a rollback unless the
+// GenerateStudySchedule is GenerateSchedule with FedAdam, a metric, and a rollback unless the
 // validators change.
 func GenerateStudySchedule(seed uint64, validatorCount int) *Schedule {
 	schedule := GenerateSchedule(seed, validatorCount)
