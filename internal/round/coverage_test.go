@@ -15,6 +15,7 @@ func TestLoggedEvaluationIsTheSameWhicheverWorkstationOmitsItsReport(t *testing.
 	values := map[auditlog.MetricValue]bool{}
 	for _, missingCount := range []int32{0, 410, 860, 1420} {
 		fixture := newSizedFixture(repeatValue(2, 4))
+		fixture.Snapshot.Version = round.SnapshotVersion
 		fixture.Snapshot.Membership.Settings.Metrics = "auroc:0:1"
 		fixture.State, _ = round.Open(fixture.Snapshot)
 		fixture.sealRoster(sampleCounts)
