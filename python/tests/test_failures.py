@@ -15,7 +15,7 @@ import signal, sys, time
 import fedledger
 
 def hang_in_native_code():
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGURG])
     time.sleep(600)
 
 def train(task):

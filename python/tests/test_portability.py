@@ -10,7 +10,7 @@ import fedledger
 WINDOWS_TRAINER = """
 import asyncio, os, signal, socket
 
-del signal.SIGHUP, signal.SIGUSR1, signal.SIGCHLD, signal.SIGKILL, signal.pthread_kill
+del signal.SIGHUP, signal.SIGUSR1, signal.SIGURG, signal.SIGCHLD, signal.SIGKILL, signal.pthread_kill
 del socket.AF_UNIX, os.fork, os.register_at_fork
 
 import fedledger

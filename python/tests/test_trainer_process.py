@@ -34,8 +34,12 @@ async def exit_from_event_loop(status=7):
 async def handle_signals():
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, print)
 
-async def exit_without_signal():
-    sys.exit(7)
+def exit_on_signal(number):
+    signal.signal(number, lambda *_: sys.exit(7))
+    signal.raise_signal(number)
+
+async def exit_without_signal(status=7):
+    sys.exit(status)
 
 def fail_after_signal_of_worker():
     worker = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=[signal.SIGTERM])
@@ -47,6 +51,8 @@ def train(task):
     exec(sys.argv[1 + task.round_number])
     task.send(task.get_arrays(), sample_count=10)
 
+notices = []
+signal.signal(signal.SIGUSR1, lambda number, _: notices.append(number))
 signal.signal(signal.SIGTERM, lambda *_: None)
 fedledger.run_trainer(train, sys.argv[1])
 """
@@ -107,6 +113,58 @@ if __name__ == "__main__":
     child.join()
     sys.exit(child.exitcode)
 """
+UNGUARDED_SCRIPT = """
+import multiprocessing, os, sys
+import fedledger
+
+def train(task):
+    if __name__ != "__main__":
+        os._exit(3)
+    worker = multiprocessing.get_context(sys.argv[2]).Process(target=abs, args=[1])
+    worker.start()
+    worker.join(60)
+    os._exit(7 if worker.exitcode == 0 else 3)
+
+if sys.argv[3] == "loop":
+    for task in fedledger.receive_tasks(sys.argv[1]):
+        train(task)
+else:
+    fedledger.run_trainer(train, sys.argv[1])
+"""
+WORKER_SCRIPT = """
+import concurrent.futures, multiprocessing, os, pathlib, subprocess, sys
+import fedledger
+
+def train(task):
+    raise OSError("the dataset is unavailable")
+
+def start_workers():
+    if sys.argv[2] == "shell":
+        shell = subprocess.Popen("trap '' TERM; setsid sleep 600 & echo $!; wait", shell=True, stdout=subprocess.PIPE)
+        return shell, [shell.pid, int(shell.stdout.readline())]
+    context = multiprocessing.get_context(sys.argv[2])
+    pools = context.Pool(2), concurrent.futures.ProcessPoolExecutor(1, context)
+    pools[1].submit(abs, 1).result()
+    return pools, [worker.pid for worker in multiprocessing.active_children()]
+
+if __name__ == "__main__":
+    if "WORKER_IDS" in os.environ:
+        children = pathlib.Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
+        workers = [number for number in os.environ["WORKER_IDS"].split() if os.path.exists(f"/proc/{number}")]
+        print(f"{children=} {workers=}", flush=True)
+        subprocess.run(["sh", "-c", "kill $OLDER_CHILD"])
+        os._exit(7 if children == [os.environ["OLDER_CHILD"]] and not workers else 3)
+    workers, worker_ids = start_workers()
+    os.environ["WORKER_IDS"] = " ".join(map(str, worker_ids))
+    fedledger.run_trainer(train, sys.argv[1])
+"""
+# As a container's entry point does, this starts another process and then becomes the trainer.
+ENTRY_POINT_SCRIPT = """
+import os, subprocess, sys
+
+os.environ["OLDER_CHILD"] = str(subprocess.Popen(["sleep", "600"]).pid)
+os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
+"""
 
 
 def run_trainers(tmp_path: Path, commands: list[tuple[list[str], list[str]]]) -> list[int]:
@@ -131,6 +189,9 @@ def test_exit_after_a_stop_signal_ends_the_trainer(tmp_path: Path) -> None:
         ("uvloop.run(exit_from_event_loop(143))", "pass"): 143,
         ("uvloop.run(exit_from_event_loop(0))", "os._exit(7)"): 0,
         ("uvloop.run(exit_without_signal())", "pass"): 0,
+        ("uvloop.run(exit_without_signal(143))", "pass"): 0,
+        ("exit_on_signal(signal.SIGUSR2)", "pass"): 7,
+        ("pass", "signal.raise_signal(signal.SIGUSR1); os._exit(len(notices) + 7)"): 8,
         ("fail_after_signal_of_worker()", "pass"): 0,
         ("asyncio.run(handle_signals()); sys.exit(7)", "pass"): 0,
     }
@@ -138,7 +199,6 @@ def test_exit_after_a_stop_signal_ends_the_trainer(tmp_path: Path) -> None:
     assert actual == list(expected.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uvloop hides whether a stop signal has arrived")
 def test_any_exit_status_after_a_signal_within_uvloop_ends_the_trainer(tmp_path: Path) -> None:
     command = (["-c", SIGNAL_SCRIPT], ["uvloop.run(exit_from_event_loop())", "pass"])
     others = [(["-c", SIGNAL_SCRIPT], ["pass", "pass"])] * 3
@@ -179,3 +239,17 @@ def test_trainer_in_a_child_process_outlives_two_failures(tmp_path: Path) -> Non
     commands = [([str(tmp_path / "child.py")], [method]) for method in ("spawn", "fork", "forkserver")]
     commands.append((["-c", SIGNAL_SCRIPT], ["pass", "pass"]))
     assert run_trainers(tmp_path, commands) == [0] * len(commands)
+
+
+def test_worker_that_imports_an_unguarded_script_takes_no_task(tmp_path: Path) -> None:
+    (tmp_path / "train.py").write_text(UNGUARDED_SCRIPT)
+    program = [str(tmp_path / "train.py")]
+    commands = [(program, [method, form]) for method in ("spawn", "forkserver") for form in ("loop", "function")]
+    assert run_trainers(tmp_path, commands) == [7] * len(commands)
+
+
+def test_restart_ends_all_processes_that_the_trainer_has_started(tmp_path: Path) -> None:
+    (tmp_path / "train.py").write_text(WORKER_SCRIPT)
+    program = ["-c", ENTRY_POINT_SCRIPT, str(tmp_path / "train.py")]
+    commands = [(program, [kind]) for kind in ("fork", "spawn", "forkserver", "shell")]
+    assert run_trainers(tmp_path, commands) == [7] * len(commands)

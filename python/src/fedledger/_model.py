@@ -39,7 +39,7 @@ _DTYPES_BY_NAME = {name: dtype for dtype, name in TORCH_DTYPES.items()}
 def save_model(tensors: Tensors, path: str | os.PathLike[str]) -> None:
     """Write a first model with its order and ties. Tensors that share memory are tied; a list is named 0, 1, ..."""
     named = tensors if isinstance(tensors, Mapping) else {str(index): value for index, value in enumerate(tensors)}
-    named = {name: _materialize_tensor(value) if _is_torch_tensor(value) else value for name, value in named.items()}
+    named = {name: _materialize_tensor(name, value) for name, value in named.items()}
     stored = {name: _store_tensor(name, value) for name, value in named.items()}
     sources: dict[object, str] = {}
     ties = {}
@@ -101,14 +101,30 @@ def _is_torch_tensor(value: object) -> bool:
     return "torch" in sys.modules and isinstance(value, sys.modules["torch"].Tensor)
 
 
-def _materialize_tensor(tensor: "torch.Tensor") -> "torch.Tensor":
+def require_unsharded(name: str, value: object) -> None:
+    """Refuse a tensor of which this rank may hold only a part. Gathering it would hang unless all ranks took part."""
+    type_name = type(value).__name__
+    if type_name in ("DTensor", "ShardedTensor"):
+        raise TypeError(
+            f"tensor {name!r} is a {type_name}, expected a whole tensor; pass task.get_state_dict() to "
+            "set_model_state_dict and send the result of get_model_state_dict (torch.distributed.checkpoint."
+            "state_dict), both with StateDictOptions(full_state_dict=True)"
+        )
+
+
+def _materialize_tensor(name: str, tensor: Any) -> Any:
     """Return `tensor` with all values in its memory. Only a sparse tensor or a conjugate or negative view is copied."""
+    if not _is_torch_tensor(tensor):
+        return tensor
+    require_unsharded(name, tensor)
+    if tensor.is_meta or sys.modules["torch"].nn.parameter.is_lazy(tensor):
+        raise ValueError(f"tensor {name!r} has no values: it is lazy, offloaded or on the meta device")
     return tensor.detach().to_dense().resolve_conj().resolve_neg()
 
 
 def _store_tensor(name: str, value: Any) -> StoredTensor:
     is_torch = _is_torch_tensor(value)
-    value = _materialize_tensor(value).cpu() if is_torch else np.asarray(value)
+    value = _materialize_tensor(name, value).cpu() if is_torch else np.asarray(value)
     type_name = str(value.dtype).removeprefix("torch.") if is_torch else value.dtype.name
     dtype = _DTYPES_BY_NAME.get(type_name, "")
     if dtype not in (TORCH_DTYPES if is_torch else NUMPY_DTYPES):

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 from fedledger._format import StoredTensor
-from fedledger._model import copy_to_state_dict
+from fedledger._model import copy_to_state_dict, require_unsharded
+from fedledger._views import View, create_views, find_views
 
 if TYPE_CHECKING:
     import torch
@@ -14,21 +15,26 @@ if TYPE_CHECKING:
 
 class NetworkMatch(NamedTuple):
     state_dict: dict[str, "torch.Tensor"]
-    view_names: frozenset[str]
-    """The network's tied weights and slices, whose values another of its tensors loads."""
+    views: dict[str, View]
+    """The network's tied weights and slices, all of whose values its other tensors load."""
     unused: dict[str, StoredTensor]
     """The model's tensors that the network lacks."""
 
 
 def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module") -> NetworkMatch:
     """Compare `model` with `network`. Any other missing tensor is left for `load_state_dict` to report."""
-    own = network.state_dict()
-    storages = {name: _identify_storage(tensor) for name, tensor in own.items()}
-    sources = {name for name in own if name in model and model[name].tied_to is None}
-    loaded_storages = {storages[name] for name in sources}
-    # Loading a view into itself changes nothing, whatever its shape and the order of loading.
-    views = {name: own[name] for name in own if name not in sources and storages[name] in loaded_storages}
-    loaded = {name: model[name] for name in own if name in model and name not in views}
+    import torch
+
+    own = network.state_dict(keep_vars=True)
+    for name, tensor in own.items():
+        require_unsharded(name, tensor)
+    present_names = [name for name in own if name in model]
+    views = find_views(
+        {name: tensor for name, tensor in own.items() if isinstance(tensor, torch.Tensor)},
+        source_names=[name for name in present_names if model[name].tied_to is None],
+        alias_names=[name for name in present_names if model[name].tied_to is not None],
+    )
+    loaded = {name: model[name] for name in present_names if name not in views}
     used_sources = {tensor.tied_to or name for name, tensor in loaded.items()}
     unused = {name: tensor for name, tensor in model.items() if (tensor.tied_to or name) not in used_sources}
     if unused:
@@ -38,13 +44,21 @@ def match_network(model: Mapping[str, StoredTensor], network: "torch.nn.Module")
             stacklevel=3,
         )
     tensors = {name: _convert_layout(name, tensor, own[name]) for name, tensor in copy_to_state_dict(loaded).items()}
-    state_dict = OrderedDict(tensors | views)
+    view_tensors = create_views(views, tensors)
+    state_dict = OrderedDict(tensors | view_tensors)
+    for name, view in views.items():
+        tied_name = view.get_tied_name()
+        if tied_name is not None and own[name] is own[tied_name] and isinstance(own[name], torch.nn.Parameter):
+            # With assign=True, the network adopts these objects, so tied parameters must be one Parameter here too.
+            state_dict[name] = state_dict[tied_name] = _convert_to_parameter(state_dict[tied_name])
+        elif 0 in view.region.strides and not own[name].is_meta:
+            state_dict[name] = own[name].detach()  # PyTorch can load an expanded tensor only from itself.
     # Without the attribute _metadata, each module treats its tensors as those of its oldest version.
     # That suits a module with a missing tensor, such as a BatchNorm that was saved without num_batches_tracked.
     incomplete_modules = {name.rpartition(".")[0] for name in own if name not in state_dict}
     metadata = {name: entry for name, entry in getattr(own, "_metadata", {}).items() if name not in incomplete_modules}
     vars(state_dict).update(_metadata=metadata)
-    return NetworkMatch(state_dict, frozenset(views), unused)
+    return NetworkMatch(state_dict, views, unused)
 
 
 def _convert_layout(name: str, tensor: "torch.Tensor", target: "torch.Tensor") -> "torch.Tensor":
@@ -72,8 +86,8 @@ def _copy_to_pattern(name: str, tensor: "torch.Tensor", target: "torch.Tensor") 
     is_stored = value_numbers > 0
     if tensor[~is_stored].any():
         raise ValueError(
-            f"the model's tensor {name!r} has nonzero values outside the network's {target.layout} pattern, as "
-            "after training with noise; use a dense or COO tensor, or train only the vector of its stored values"
+            f"the model's tensor {name!r} has nonzero values outside the network's {target.layout} pattern; "
+            "use a dense or COO tensor, or train only the vector of its stored values"
         )
     values = tensor.new_empty(value_count)
     values[value_numbers[is_stored] - 1] = tensor[is_stored]
@@ -82,10 +96,7 @@ def _copy_to_pattern(name: str, tensor: "torch.Tensor", target: "torch.Tensor") 
     return result
 
 
-def _identify_storage(tensor: "torch.Tensor") -> object:
-    """Return a key that tensors with the same storage share. A lazy or sparse tensor has no storage."""
+def _convert_to_parameter(tensor: "torch.Tensor") -> "torch.Tensor":
     import torch
 
-    if torch.nn.parameter.is_lazy(tensor) or tensor.layout != torch.strided:
-        return id(tensor)
-    return tensor.device, tensor.untyped_storage().data_ptr()
+    return tensor if isinstance(tensor, torch.nn.Parameter) else torch.nn.Parameter(tensor, requires_grad=False)

@@ -4,7 +4,6 @@ import logging
 import multiprocessing
 import os
 import signal
-import site
 import sys
 import threading
 import time
@@ -15,12 +14,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 
-from fedledger._signals import StopSignals, suggests_hidden_signal, watch_stop_signals
+from fedledger._restart import restart_process
+from fedledger._signals import StopSignals, watch_stop_signals
 from fedledger._task import Task
 from fedledger._transport import (
     AgentError,
     fetch_task,
     find_socket_path,
+    is_worker_starting,
     receive_tasks,
     report_failure,
     wait_for_missed_task,
@@ -29,7 +30,6 @@ from fedledger._transport import (
 
 _LOGGER = logging.getLogger("fedledger")
 _SIGNAL_INTERVAL_SECONDS = 0.1
-_IMPORT_DIRECTORY = Path.cwd()
 
 
 class _RoundEnded(BaseException):
@@ -46,10 +46,14 @@ def run_trainer(
     """Call `train`, which must call `Task.send`, for each task of `receive_tasks`. Call it from the main thread.
 
     On the socket, an exception is logged and reported to the agent. A run that outlasts its round, or after `send` the
-    next one, is interrupted with SIGUSR1. The process executes its command line again if that run continues for
+    next one, is interrupted with SIGURG. The process executes its command line again if that run continues for
     `restart_timeout` seconds, as in a hung native call, or if two consecutive runs fail; None prevents both, and so
     does a call in a child of multiprocessing. For a command, the agent does the equivalent.
+
+    It returns at once in a worker of multiprocessing that imports a script without a `__main__` guard.
     """
+    if is_worker_starting():
+        return
     socket_path = find_socket_path(directory)
     if socket_path is None:
         train(next(receive_tasks()))
@@ -85,8 +89,7 @@ class _Runner:
 
     def run_task(self, task: Task, is_last: bool) -> None:
         self.after_round = task.round_number
-        self.stop_signals.poll_signals()
-        self.stop_signals.install_descriptor()
+        self.stop_signals.run_number += 1
         reason = "train returned without calling task.send"
         try:
             _Run(task, is_last, self.socket_path, self.restart_timeout).call_trainer(self.train)
@@ -121,7 +124,7 @@ class _Runner:
             _LOGGER.error("two consecutive runs have failed; restarting")
             with suppress(OSError):
                 sys.stdout.flush()
-            _restart_process()
+            restart_process()
         self.may_be_damaged = True
 
 
@@ -136,43 +139,11 @@ def _is_exit_requested(error: BaseException, task: Task, stop_signals: StopSigna
     """Return whether `error` asks to stop the trainer: it follows a signal, or has status 0 after `send`."""
     if isinstance(error, Exception | _RoundEnded):
         return False
-    if suggests_hidden_signal(error):
-        return True
     if not isinstance(error, SystemExit):
         # The handler of a stop signal may have cancelled the main task, which then raises asyncio.CancelledError.
         return isinstance(error, KeyboardInterrupt) or stop_signals.may_have_arrived()
     # A framework that stops for another reason raises its own subclass.
     return stop_signals.may_have_arrived() or type(error) is not SystemExit or (task._is_sent and not error.code)
-
-
-def _restore_search_paths() -> None:
-    """Make the command line find the same program, which may have changed its directory even before this import."""
-    main_module = sys.modules["__main__"]
-    main_path = Path(getattr(main_module, "__file__", ""))
-    main_spec = getattr(main_module, "__spec__", None)
-    os.chdir(_IMPORT_DIRECTORY)
-    if main_spec is not None and main_spec.has_location:
-        package_root = str(Path(main_spec.origin).parents[main_spec.name.count(".")])
-        if package_root not in site.getsitepackages():
-            roots = [*os.environ.get("PYTHONPATH", "").split(os.pathsep), package_root]
-            os.environ["PYTHONPATH"] = os.pathsep.join(dict.fromkeys(filter(None, roots)))
-        return
-    # The interpreter has formed __file__ from its initial directory and the script's argument.
-    for argument in sys.orig_argv[1:]:
-        parts = Path(argument).parts
-        if parts and main_path.parts[-len(parts) :] == parts:
-            os.chdir(Path(*main_path.parts[: -len(parts)]))
-            return
-
-
-def _restart_process() -> None:
-    # PyTorch's handler would raise an exception for each terminated worker.
-    if threading.current_thread() is threading.main_thread():
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    for worker in multiprocessing.active_children():
-        worker.terminate()
-    _restore_search_paths()
-    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 @dataclass
@@ -184,19 +155,25 @@ class _Run:
     socket_path: Path
     restart_timeout: float | None
     is_interruption_pending: bool = False
+    previous_handler: Callable[[int, FrameType | None], object] | int = signal.SIG_DFL
     finished: threading.Event = field(default_factory=threading.Event)
 
     def call_trainer(self, train: Callable[[Task], object]) -> None:
-        # The handler is never removed, because a signal that is still in transit would then end the process.
-        signal.signal(signal.SIGUSR1, self._handle_signal)
+        # Schedulers and frameworks use SIGUSR1 and SIGUSR2. SIGURG is ignored by default, so one that is still in
+        # transit after the run or a restart has no effect.
+        self.previous_handler = signal.signal(signal.SIGURG, self._handle_signal) or signal.SIG_DFL
         try:
             threading.Thread(target=self._watch_round, daemon=True).start()
             train(self.task)
         finally:
             self.finished.set()
+            signal.signal(signal.SIGURG, self.previous_handler)
 
-    def _handle_signal(self, _: int, frame: FrameType | None) -> None:
-        if self.is_interruption_pending and not self.finished.is_set() and not _is_importing(frame):
+    def _handle_signal(self, number: int, frame: FrameType | None) -> None:
+        if not self.is_interruption_pending:
+            if callable(self.previous_handler):
+                self.previous_handler(number, frame)
+        elif not self.finished.is_set() and not _is_importing(frame):
             self.is_interruption_pending = False
             raise _RoundEnded
 
@@ -212,12 +189,12 @@ class _Run:
         started_at = time.monotonic()
         while not self.finished.is_set():
             if self.is_interruption_pending:
-                signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+                signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGURG)
             if self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
                 return
             if self.restart_timeout is not None and time.monotonic() - started_at >= self.restart_timeout:
                 _LOGGER.error("the training of round %d cannot be interrupted; restarting", self.task.round_number)
-                _restart_process()
+                restart_process()
 
 
 def _is_importing(frame: FrameType | None) -> bool:

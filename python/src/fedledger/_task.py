@@ -1,16 +1,17 @@
 """One round, as a trainer sees it."""
 
-import hashlib
 import numbers
-import os
+import weakref
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, SupportsFloat
 
+from fedledger._files import replace_synced_file
 from fedledger._format import SAMPLE_COUNT_KEY, Array, StoredTensor, encode_file
-from fedledger._model import Tensors, convert_trained_tensors, copy_to_arrays, copy_to_state_dict
+from fedledger._model import Tensors, convert_trained_tensors, copy_to_arrays, copy_to_state_dict, require_unsharded
 from fedledger._network import match_network
+from fedledger._views import View, check_views
 
 if TYPE_CHECKING:
     import torch
@@ -54,7 +55,8 @@ class Task:
     """A private directory that outlasts rounds and processes."""
     _rules: str = field(default="", repr=False)
     _is_sent: bool = field(default=False, repr=False)
-    _view_names: frozenset[str] = field(default=frozenset(), repr=False)
+    _views: dict[str, View] = field(default_factory=dict, repr=False)
+    _network: "weakref.ref[torch.nn.Module] | None" = field(default=None, repr=False)
     _unused: dict[str, StoredTensor] = field(default_factory=dict, repr=False)
 
     def list_kept_names(self) -> list[str]:
@@ -71,19 +73,7 @@ class Task:
         """Replace the file `name` in `state_directory` atomically, and sync it."""
         if self.state_directory is None:
             raise RuntimeError("state_directory is None: the agent is older than this package")
-        # The digest avoids the names of other states. It is constant, so a killed call's file is overwritten.
-        temporary_path = self.state_directory / f".partial-{hashlib.sha256(os.fsencode(name)).hexdigest()[:32]}"
-        with temporary_path.open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self.state_directory / name)
-        if os.name == "posix":
-            descriptor = os.open(self.state_directory, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+        replace_synced_file(self.state_directory / name, content)
 
     def get_arrays(self) -> dict[str, Array]:
         """Return a copy of the model, in the model's order. BF16 is widened to float32; 8-bit floats are uint8."""
@@ -97,7 +87,8 @@ class Task:
         """
         if network is None:
             return copy_to_state_dict(self._model)
-        state_dict, self._view_names, self._unused = match_network(self._model, network)
+        state_dict, self._views, self._unused = match_network(self._model, network)
+        self._network = weakref.ref(network)
         return state_dict
 
     def send(
@@ -119,11 +110,19 @@ class Task:
             if name in self.metric_names:
                 metadata[_METRIC_KEY_PREFIX + name] = _format_metric(name, value)
         if isinstance(tensors, Mapping):
-            tensors = {name: value for name, value in tensors.items() if name not in self._view_names}
+            tensors = self._remove_views(tensors)
         trained = convert_trained_tensors(tensors, self._model, set(self.list_kept_names()))
         parts = encode_file(self._unused | trained, metadata)
         self._is_sent = True
         return self._send_file(parts)
+
+    def _remove_views(self, tensors: Mapping[str, Any]) -> dict[str, Any]:
+        for name, tensor in tensors.items():
+            require_unsharded(name, tensor)
+        network = self._network() if self._network else None
+        if network is not None:
+            check_views(self._views, tensors, network)
+        return {name: tensor for name, tensor in tensors.items() if name not in self._views}
 
 
 def _format_metric(name: str, value: SupportsFloat) -> str:

@@ -4,15 +4,17 @@ import functools
 import http.client
 import json
 import logging
+import multiprocessing
 import os
 import socket
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
+from fedledger._files import replace_file
 from fedledger._format import parse_file
 from fedledger._task import Outcome, Task
 
@@ -32,7 +34,11 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
     Without `directory`, a command that the agent started gets the one task of its round. Any other process connects
     to the agent of `directory`, by default $FEDLEDGER_DIRECTORY or the current one. It reconnects when the agent
     restarts, and raises ConnectionError if there is none for `connect_timeout` seconds.
+
+    It yields nothing in a worker of multiprocessing that imports a script without a `__main__` guard.
     """
+    if is_worker_starting():
+        return
     socket_path = find_socket_path(directory)
     if socket_path is None:
         state_directory = os.environ.get("FEDLEDGER_STATE_DIRECTORY")
@@ -52,6 +58,18 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
         yield task
         # After an update, only a restarted agent that needs another one offers the same round.
         after_round = 0 if task._is_sent else task.round_number
+
+
+def is_worker_starting() -> bool:
+    """Return whether a worker of the start method spawn or forkserver is importing its parent's modules."""
+    # multiprocessing has no public equivalent of this attribute, which its own check for a guard reads.
+    if not getattr(multiprocessing.current_process(), "_inheriting", False):
+        return False
+    _LOGGER.warning(
+        "a worker of multiprocessing runs the trainer's whole script, but takes no task; "
+        'put the training under `if __name__ == "__main__":`'
+    )
+    return True
 
 
 def find_socket_path(directory: str | os.PathLike[str] | None) -> Path | None:
@@ -96,9 +114,8 @@ def _read_header(headers: http.client.HTTPMessage, name: str) -> str:
     return headers.get(f"Fedledger-{name}", "").encode("latin-1").decode()
 
 
-def _write_output(path: Path, parts: list[memoryview]) -> Outcome:
-    with path.open("wb") as file:
-        file.writelines(parts)
+def _write_output(path: Path, parts: Iterable[memoryview]) -> Outcome:
+    replace_file(path, parts)
     return Outcome("unknown", "the agent submits the update when this command exits")
 
 

@@ -1,0 +1,121 @@
+"""Executes the trainer's command line again, without the processes that it has started.
+
+This file runs as a script between the two images. No thread of the trainer is left by then, so no pool can replace a
+worker that has ended. It therefore imports only the standard library.
+"""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+import site
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+_INHERITED_VARIABLE = "FEDLEDGER_INHERITED_PROCESSES"
+_PR_SET_CHILD_SUBREAPER = 36
+_TERMINATION_TIMEOUT_SECONDS = 1
+# A process that hangs in a driver outlasts SIGKILL, and must not prevent the restart.
+_EXIT_TIMEOUT_SECONDS = 10
+_POLL_INTERVAL_SECONDS = 0.02
+
+
+def _read_parent_ids() -> dict[int, int]:
+    """Return the parent of each process."""
+    if sys.platform == "linux":
+        parent_ids = {}
+        for name in filter(str.isdigit, os.listdir("/proc")):  # noqa: PTH208
+            with suppress(OSError, IndexError):  # The process may have ended.
+                parent_ids[int(name)] = int(Path("/proc", name, "stat").read_bytes().rpartition(b")")[2].split()[1])
+        return parent_ids
+    with subprocess.Popen(["/bin/ps", "-A", "-o", "pid=", "-o", "ppid="], stdout=subprocess.PIPE) as process:
+        rows = [line.split() for line in process.communicate()[0].splitlines()]
+    return {int(child_id): int(parent_id) for child_id, parent_id in rows if int(child_id) != process.pid}
+
+
+def _list_inherited_children() -> set[int]:
+    """Return the children that are older than the trainer, such as the agent in `AGENT & exec python train.py`."""
+    owner_id, *child_ids = map(int, os.environ.get(_INHERITED_VARIABLE, "0").split())
+    if owner_id == os.getpid():
+        return set(child_ids)
+    if os.name != "posix" or multiprocessing.parent_process() is not None:
+        return set()
+    children = {child_id for child_id, parent_id in _read_parent_ids().items() if parent_id == os.getpid()}
+    return children - {worker.pid for worker in multiprocessing.active_children()}
+
+
+_IMPORT_DIRECTORY = Path.cwd()
+_INHERITED_CHILDREN = _list_inherited_children()
+
+
+def restart_process() -> None:
+    """Replace this process. Any thread may call it."""
+    _restore_search_paths()
+    os.environ[_INHERITED_VARIABLE] = " ".join(map(str, [os.getpid(), *_INHERITED_CHILDREN]))
+    # A fork server exits as soon as its pipe closes, which would orphan its workers.
+    _set_subreaper(True)
+    # A timer outlasts its handler, and would end the next image.
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    os.execv(sys.executable, [sys.executable, "-P", "-S", __file__, *sys.orig_argv[1:]])
+
+
+def _restore_search_paths() -> None:
+    """Make the command line find the same program, which may have changed its directory even before this import."""
+    main_module = sys.modules["__main__"]
+    main_path = Path(getattr(main_module, "__file__", ""))
+    main_spec = getattr(main_module, "__spec__", None)
+    os.chdir(_IMPORT_DIRECTORY)
+    if main_spec is not None and main_spec.has_location:
+        package_root = str(Path(main_spec.origin).parents[main_spec.name.count(".")])
+        if package_root not in site.getsitepackages():
+            roots = [*os.environ.get("PYTHONPATH", "").split(os.pathsep), package_root]
+            os.environ["PYTHONPATH"] = os.pathsep.join(dict.fromkeys(filter(None, roots)))
+        return
+    # The interpreter has formed __file__ from its initial directory and the script's argument.
+    for argument in sys.orig_argv[1:]:
+        parts = Path(argument).parts
+        if parts and main_path.parts[-len(parts) :] == parts:
+            os.chdir(Path(*main_path.parts[: -len(parts)]))
+            return
+
+
+def _set_subreaper(is_subreaper: bool) -> None:
+    """Select whether this process adopts its orphaned descendants."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(is_subreaper))
+
+
+def _list_descendants() -> set[int]:
+    parent_ids = _read_parent_ids()
+    descendants: set[int] = set()
+    generation = {os.getpid()}
+    while generation:
+        generation = {child_id for child_id, parent_id in parent_ids.items() if parent_id in generation}
+        generation -= _INHERITED_CHILDREN | descendants
+        descendants |= generation
+    return descendants
+
+
+def _end_descendants() -> None:
+    """Send each descendant SIGTERM once and later SIGKILL, and collect its exit status."""
+    started_at = time.monotonic()
+    terminated_ids: set[int] = set()
+    while (descendants := _list_descendants()) and time.monotonic() - started_at < _EXIT_TIMEOUT_SECONDS:
+        is_overdue = time.monotonic() - started_at >= _TERMINATION_TIMEOUT_SECONDS
+        for process_id in descendants if is_overdue else descendants - terminated_ids:
+            with suppress(ProcessLookupError, PermissionError):
+                os.kill(process_id, signal.SIGKILL if is_overdue else signal.SIGTERM)
+        terminated_ids |= descendants
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        for process_id in descendants:
+            with suppress(ChildProcessError):
+                os.waitpid(process_id, os.WNOHANG)
+
+
+if __name__ == "__main__":
+    _end_descendants()
+    _set_subreaper(False)
+    os.execv(sys.executable, [sys.executable, *sys.argv[1:]])
