@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// One round of the largest batch limits writes about 0.6 GB of shards at 5 million parameters.
-	minAvailableBytes = 1 << 30
+	minAvailableBytes = dashboard.MinAvailableBytes
 	// The audit log grows by about 1.4 GB a month at 2,400 workstations.
 	lowAvailableBytes = 10 << 30
 )

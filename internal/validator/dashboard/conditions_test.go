@@ -1,6 +1,9 @@
 package dashboard
 
 import (
+	"encoding/json"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +102,97 @@ var conditionTests = map[string]struct {
 		},
 		map[string]string{"#readiness.critical": "Rounds aborting"},
 	},
+	"the last round was skipped": {
+		func(ledger *testLedger) { ledger.endRoundsWithNorms(50_000) },
+		map[string]string{"#readiness.warning": "Round skipped"},
+	},
+	"every other round is skipped": {
+		func(ledger *testLedger) { ledger.endRoundsWithNorms(50_000, 300, 50_000, 300) },
+		map[string]string{"#readiness.warning": "Round skipped", "#problem": "2 of the last 4 rounds"},
+	},
+	"every round is skipped": {
+		func(ledger *testLedger) { ledger.endRoundsWithNorms(50_000, 50_000) },
+		map[string]string{"#readiness.critical": "Model unchanged"},
+	},
+	"a round was skipped long ago": {
+		func(ledger *testLedger) { ledger.endRoundsWithNorms(50_000, 300, 300, 300, 300, 300, 300) },
+		map[string]string{"#readiness.connected": "Ready"},
+	},
+	"the last aggregate was scaled": {
+		func(ledger *testLedger) { ledger.endRoundsWithNorms(1200) },
+		map[string]string{"#readiness.warning": "Over budget"},
+	},
+	"a verdict is logged and not yet applied": {
+		func(ledger *testLedger) {
+			ledger.endRoundsWithNorms(300)
+			ledger.guiltyHospitals = []string{markupName}
+		},
+		map[string]string{"#readiness.critical": "Hospital guilty", "#problem": markupName},
+	},
+	"a guilty hospital is still suspended": {
+		func(ledger *testLedger) {
+			ledger.convictHospital()
+			ledger.members.Hospitals[1].IsSuspended = true
+		},
+		map[string]string{"#readiness.critical": "Hospital guilty", "#problem": markupName},
+	},
+	"a guilty hospital has been resumed": {
+		(*testLedger).convictHospital,
+		map[string]string{"#readiness.connected": "Ready"},
+	},
+	"few workstations earn credit": {
+		func(ledger *testLedger) {
+			for range 3 {
+				ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+			}
+		},
+		map[string]string{"#readiness.warning": "Low participation"},
+	},
+	"the own hospital loses every third round": {
+		func(ledger *testLedger) {
+			for range 34 {
+				ledger.endRound(auditlog.OutcomePublished, 1, 2, 3, 4, 5, 6)
+				ledger.endRoundsWithNorms(0, 0)
+			}
+		},
+		map[string]string{"#readiness.warning": "Credit low", "#problem": "33%"},
+	},
+	"no trainer reports the metric": {
+		func(ledger *testLedger) {
+			ledger.members.Settings.Metrics = "accuracy:0:1"
+			ledger.endRoundsWithNorms(0, 0, 0)
+		},
+		map[string]string{"#readiness.warning": "Not evaluated"},
+	},
+	"shares of the round are lost": {
+		func(ledger *testLedger) { ledger.status.RoundFailsAt = startTime.Add(time.Minute) },
+		map[string]string{"#readiness.critical": "Round failing"},
+	},
+	"the share key is lost": {
+		func(ledger *testLedger) { ledger.status.IsShareKeyMissing = true },
+		map[string]string{"#readiness.warning": "Data missing"},
+	},
+	"the model is lost": {
+		func(ledger *testLedger) { ledger.status.IsModelMissing = true },
+		map[string]string{"#readiness.warning": "Data missing"},
+	},
+	"a peer has another protocol version": {
+		func(ledger *testLedger) {
+			ledger.status.Peers[1] = protocol.PeerHealth{Hospital: markupName, ProtocolVersion: 1}
+		},
+		map[string]string{"#readiness.warning": "Version mismatch", "#problem": markupName},
+	},
+	"no quorum accepts the validator's deliveries": {
+		func(ledger *testLedger) {
+			ledger.status.IsReady = false
+			ledger.status.IsIsolated = true
+		},
+		map[string]string{"#readiness.critical": "Isolated"},
+	},
+	"the validator awaits other hospitals' data": {
+		func(ledger *testLedger) { ledger.status.AwaitedHospitals = []string{"hospital-2"} },
+		map[string]string{"#readiness.critical": "Not voting"},
+	},
 	"a paused ledger ends empty rounds": {
 		func(ledger *testLedger) {
 			ledger.endPausedRounds()
@@ -149,6 +243,23 @@ var conditionTests = map[string]struct {
 	},
 }
 
+// endRoundsWithNorms publishes one round with all 7 workstations for each of aggregateNorms.
+func (ledger *testLedger) endRoundsWithNorms(aggregateNorms ...uint64) {
+	for _, ledger.aggregateNorm = range aggregateNorms {
+		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3, 4, 5, 6)
+	}
+}
+
+// convictHospital logs a verdict against hospital 1, and ends three more rounds.
+func (ledger *testLedger) convictHospital() {
+	ledger.endRoundsWithNorms(300)
+	ledger.appendEntries(auditlog.Verdict{
+		Header: auditlog.Header{Type: auditlog.TypeVerdict, Round: 1}, Hospital: markupName,
+		Verdict: auditlog.VerdictGuilty,
+	})
+	ledger.endRoundsWithNorms(300, 300, 300)
+}
+
 func (ledger *testLedger) endSlowRound() {
 	ledger.endRound(auditlog.OutcomePublished, 0)
 	ledger.status.Link = protocol.LinkStatus{
@@ -195,6 +306,24 @@ func TestMetricsOfTheLastRoundSkipIdleRounds(t *testing.T) {
 	ledger.requireMetrics(t, "fedledger_last_round_published 1", "fedledger_last_round_credited_workstations 4")
 	ledger.endRound(auditlog.OutcomeAborted)
 	ledger.requireMetrics(t, "fedledger_last_round_published 0")
+}
+
+// The browser's test waits minutes for a wrong badge, so this one states it at once.
+func TestBadgeOfEachCondition(t *testing.T) {
+	for name, test := range conditionTests {
+		ledger := newTestLedger(t, 7)
+		test.prepare(ledger)
+		_, body := ledger.sendRequest(t, http.MethodGet, "", "/api/state")
+		var actual struct{ Notices noticeList }
+		requireSuccess(t, json.Unmarshal([]byte(body), &actual))
+		badge := append(actual.Notices, notice{Severity: "connected", Label: "Ready"})[0]
+		for selector, expected := range test.expected {
+			severity, isBadge := strings.CutPrefix(selector, "#readiness.")
+			if isBadge && (badge.Severity != severity || badge.Label != expected) {
+				t.Errorf("%s: the badge is %+v, expected %s %q", name, badge, severity, expected)
+			}
+		}
+	}
 }
 
 func TestConditionsInBrowser(t *testing.T) {

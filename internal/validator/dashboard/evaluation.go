@@ -60,25 +60,33 @@ func newEvaluationState(inspection *node.Inspection) evaluationState {
 	return state
 }
 
+// countUnevaluatedRounds returns the number of published rounds since the first of metricNames had a value.
+func countUnevaluatedRounds(metricNames []string, results []roundResult) (count int) {
+	for _, result := range results {
+		if len(metricNames) == 0 || isUnpublished(result) {
+			continue
+		}
+		count++
+		if result.Evaluation != nil && slices.ContainsFunc(result.Evaluation.Metrics,
+			func(metric auditlog.MetricValue) bool { return metric.Name == metricNames[0] }) {
+			count = 0
+		}
+	}
+	return count
+}
+
 // addEvaluationMetrics adds nothing unless the settings declare a metric. results is oldest first.
 func (sink metricSink) addEvaluationMetrics(state evaluationState, results []roundResult) {
 	if len(state.MetricNames) == 0 {
 		return
 	}
 	latestValues := map[string]float64{}
-	unevaluatedCount := 0
 	for _, result := range results {
-		if result.Outcome == auditlog.OutcomePublished {
-			unevaluatedCount++
-		}
 		if result.Evaluation == nil {
 			continue
 		}
 		for _, metric := range result.Evaluation.Metrics {
 			latestValues[metric.Name] = metric.Value.GetValue()
-			if metric.Name == state.MetricNames[0] {
-				unevaluatedCount = 0
-			}
 		}
 	}
 	for name, value := range latestValues {
@@ -87,5 +95,5 @@ func (sink metricSink) addEvaluationMetrics(state evaluationState, results []rou
 	sink.addGauge("model_lasting_drop", "1 if the first metric has stayed well short of its best value.",
 		convertBool(state.HasLastingDrop))
 	sink.addGauge("model_unevaluated_rounds", "Published rounds, of the last 144, since the first metric had a value.",
-		float64(unevaluatedCount))
+		float64(countUnevaluatedRounds(state.MetricNames, results)))
 }

@@ -13,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -37,17 +36,13 @@ func GetProgramVersion() string {
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
 	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collector{inspection, handler.DataDirectory, handler.history.summarizeRounds(inspection)})
+		registry.MustRegister(collector{handler.newObservation(inspection)})
 		return promhttp.HandlerFor(prometheus.Gatherers{getProcessRegistry(), registry},
 			promhttp.HandlerOpts{DisableCompression: true})
 	})
 }
 
-type collector struct {
-	inspection    *node.Inspection
-	dataDirectory string
-	recent        recentRounds
-}
+type collector struct{ *observation }
 
 // Describe implements prometheus.Collector. It describes nothing, because the series depend on the committee.
 func (collector) Describe(chan<- *prometheus.Desc) {}
@@ -55,23 +50,23 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
-	sink.addLedgerMetrics(collector.inspection.Status)
-	sink.addResourceMetrics(collector.inspection.Status)
-	sink.addRoundMetrics(collector.inspection)
-	sink.addLastRoundMetrics(trimIdleRounds(collector.inspection.Status.Rounds, collector.recent.Results))
-	sink.addNormMetrics(collector.inspection, collector.recent.Results)
-	sink.addEvaluationMetrics(newEvaluationState(collector.inspection), collector.recent.Results)
-	if !collector.inspection.Status.IsLightGateway {
-		sink.addFindingMetrics(collector.recent)
+	sink.addLedgerMetrics(collector.Status)
+	sink.addResourceMetrics(collector.Status)
+	sink.addRoundMetrics(collector.Inspection)
+	sink.addLastRoundMetrics(trimIdleRounds(collector.Status.Rounds, collector.Results))
+	sink.addNormMetrics(collector.Inspection, collector.Results)
+	sink.addEvaluationMetrics(newEvaluationState(collector.Inspection), collector.Results)
+	if !collector.Status.IsLightGateway {
+		sink.addFindingMetrics(collector.recentRounds)
 	}
-	sink.addOwnHospitalMetrics(summarizeOwnHospital(collector.inspection))
+	sink.addOwnHospitalMetrics(collector.own)
 	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
-		float64(collector.inspection.Log.CountMissing()))
-	if availableBytes, totalBytes, err := store.MeasureSpace(collector.dataDirectory); err == nil {
+		float64(collector.Log.CountMissing()))
+	if collector.totalDiskBytes > 0 {
 		sink.addGauge("disk_available_bytes", "Free space of the data directory's file system.",
-			float64(availableBytes))
-		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(totalBytes))
+			float64(collector.availableDiskBytes))
+		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(collector.totalDiskBytes))
 	}
 }
 

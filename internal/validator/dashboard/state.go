@@ -47,11 +47,12 @@ type roundTiming struct {
 func (handler *handler) serveState(writer http.ResponseWriter, request *http.Request) {
 	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
 		status := inspection.Status
+		observed := handler.newObservation(inspection)
 		body := state{
 			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsPaused,
 			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
 			MaskLayerCount: inspection.Membership.Settings.GetMaskLayerCount(),
-			Version:        GetProgramVersion(), Own: summarizeOwnHospital(inspection), SuspendedHospitals: []string{},
+			Version:        GetProgramVersion(), Own: observed.own, SuspendedHospitals: []string{},
 		}
 		for _, hospital := range inspection.Membership.Hospitals {
 			if hospital.IsSuspended {
@@ -59,8 +60,8 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 			}
 		}
 		body.Evaluation = newEvaluationState(inspection)
-		body.recentRounds = handler.history.summarizeRounds(inspection)
-		body.Notices = listNotices(inspection, body.Results, body.Own)
+		body.recentRounds = observed.recentRounds
+		body.Notices = listNotices(observed)
 		body.Missing = listMissing(inspection, selectRound(request.URL.Query().Get("round"), body.Results))
 		body.RepeatedDropouts = listRepeatedDropouts(inspection)
 		body.Resources = AssessResources(status)

@@ -24,7 +24,7 @@ func TestNoticesNameTooFewWorkstationsAndDenyNoCheckIn(t *testing.T) {
 	requireNotice := func(process *nodetest.Validator, label string, isExpected bool) {
 		t.Helper()
 		cluster.RunFor(30 * time.Second)
-		notices := listNotices(process.Core.Inspect(), nil, ownHospital{})
+		notices := listNotices(&observation{Inspection: process.Core.Inspect()})
 		if slices.ContainsFunc(notices, func(actual notice) bool { return actual.Label == label }) != isExpected {
 			t.Errorf("process %d has the notices %v, expected %q: %t", process.Index, notices, label, isExpected)
 		}
