@@ -1,4 +1,5 @@
 # Alert rules for a hospital's validator. The scrape job must be named fedledger; see docs/monitoring.md.
+# A round can take any time, so a rule about a series of rounds counts them.
 groups:
   - name: fedledger
     rules:
@@ -29,14 +30,14 @@ groups:
           fix: On its machine, read 'journalctl -u fedledger-gateway', then run 'fedledger doctor'.
 
       - alert: FedledgerStandbyServing
-        expr: fedledger_standby_serving == 1
-        for: 30m
+        expr: fedledger_standby_serving == 1 and fedledger_consecutive_standby_rounds >= 3
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: Workstations keep failing over to the standby gateway, although this validator runs.
           fix: Check that they reach the validator's address, and run 'fedledger doctor'.
 
-      # The disk and the CPU are graded once in a round, so 15 minutes take two slow rounds at the default period.
+      # The grades of the disk and the CPU are means over a whole round.
       - alert: FedledgerCreditAtRisk
         expr: fedledger_credit_at_risk == 1 and ignoring (resource) fedledger_paused == 0
         for: 15m
@@ -104,8 +105,8 @@ groups:
           fix: Look at the phase on the dashboard. A round without any check-in waits until a workstation runs.
 
       - alert: FedledgerRoundsAborting
-        expr: fedledger_last_round_published == 0 and fedledger_paused == 0
-        for: 15m
+        expr: fedledger_consecutive_unpublished_rounds >= 2 and fedledger_paused == 0
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: Rounds keep aborting, so the model does not change.
@@ -114,8 +115,8 @@ groups:
       - alert: FedledgerLowParticipation
         expr: >-
           fedledger_last_round_credited_workstations / fedledger_last_round_eligible_workstations < 0.8
-          and fedledger_paused == 0
-        for: 30m
+          and fedledger_consecutive_low_participation_rounds >= 3 and fedledger_paused == 0
+        for: 10m
         labels: {severity: warning}
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the eligible workstations are credited.

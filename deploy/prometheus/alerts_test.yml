@@ -25,6 +25,10 @@ tests:
       - {series: 'fedledger_standby_up{instance="no-standby"}', values: 0x40}
       - {series: 'fedledger_standby_serving{instance="healthy"}', values: 0x20 1x19}
       - {series: 'fedledger_standby_serving{instance="failing-over"}', values: 1x40}
+      - {series: 'fedledger_consecutive_standby_rounds{instance="healthy"}', values: 0x20 1x9 2x9}
+      - {series: 'fedledger_consecutive_standby_rounds{instance="failing-over"}', values: 3x40}
+      - {series: 'fedledger_consecutive_low_participation_rounds{instance="dropouts"}', values: 3x40}
+      - {series: 'fedledger_consecutive_low_participation_rounds{instance="paused"}', values: 3x40}
       - {series: 'fedledger_credit_at_risk{instance="healthy", resource="disk sync"}', values: 0x30 1x9}
       - {series: 'fedledger_credit_at_risk{instance="paused", resource="uplink"}', values: 1x40}
       - {series: 'fedledger_credit_at_risk{instance="slow-link", resource="uplink"}', values: 1x40}
@@ -51,9 +55,9 @@ tests:
       - {series: 'fedledger_paused{instance="stalled"}', values: 0x40}
       - {series: 'fedledger_paused{instance="aborting"}', values: 0x40}
       - {series: 'fedledger_paused{instance="paused"}', values: 1x40}
-      - {series: 'fedledger_last_round_published{instance="healthy"}', values: 1x30 0x9}
-      - {series: 'fedledger_last_round_published{instance="aborting"}', values: 0x40}
-      - {series: 'fedledger_last_round_published{instance="paused"}', values: 0x40}
+      - {series: 'fedledger_consecutive_unpublished_rounds{instance="healthy"}', values: 0x30 1x9}
+      - {series: 'fedledger_consecutive_unpublished_rounds{instance="aborting"}', values: 2x40}
+      - {series: 'fedledger_consecutive_unpublished_rounds{instance="paused"}', values: 2x40}
       - {series: 'fedledger_last_round_credited_workstations{instance="healthy"}', values: 2280x40}
       - {series: 'fedledger_last_round_credited_workstations{instance="dropouts"}', values: 1800x40}
       - {series: 'fedledger_last_round_eligible_workstations{instance="healthy"}', values: 2400x40}
@@ -148,3 +152,22 @@ tests:
             exp_annotations:
               summary: "Workstation b has had no credit for 3 rounds. Ledger: dropout. Agent: late."
               fix: The dashboard has the agent's reason. If it is unreported, check that the agent runs.
+  # Rounds take 45 minutes. An alert about a series must count rounds instead of minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'fedledger_paused{instance="once"}', values: 0x179}
+      - {series: 'fedledger_last_round_published{instance="once"}', values: 1x44 0x44 1x89}
+      - {series: 'fedledger_consecutive_unpublished_rounds{instance="once"}', values: 0x44 1x44 0x89}
+      - {series: 'fedledger_last_round_credited_workstations{instance="once"}', values: 10x44 0x44 10x89}
+      - {series: 'fedledger_last_round_eligible_workstations{instance="once"}', values: 10x179}
+      - {series: 'fedledger_consecutive_low_participation_rounds{instance="once"}', values: 0x44 1x44 0x89}
+      - {series: 'fedledger_standby_serving{instance="once"}', values: 0x44 1x44 0x89}
+      - {series: 'fedledger_consecutive_standby_rounds{instance="once"}', values: 0x44 1x44 0x89}
+      - {series: 'fedledger_paused{instance="twice"}', values: 0x179}
+      - {series: 'fedledger_last_round_published{instance="twice"}', values: 1x44 0x89 1x44}
+      - {series: 'fedledger_consecutive_unpublished_rounds{instance="twice"}', values: 0x44 1x44 2x44 0x44}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 89m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 100m
+        exp_samples: [{labels: '{alertname="FedledgerRoundsAborting", instance="twice"}', value: 1}]

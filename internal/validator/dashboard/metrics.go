@@ -5,16 +5,33 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// processStartTime is read once. The standard collector derives it from the boot time, which moves with each step of
+// the clock, and alert rules take each change for a restart.
+var processStartTime = time.Now()
+
+func gatherProcessMetrics() ([]*dto.MetricFamily, error) {
+	families, err := getProcessRegistry().Gather()
+	for _, family := range families {
+		if family.GetName() == "process_start_time_seconds" {
+			family.Metric[0].Gauge.Value = new(float64(processStartTime.UnixMilli()) / 1000)
+		}
+	}
+	return families, err
+}
 
 // getProcessRegistry returns the standard go_ and process_ metrics.
 var getProcessRegistry = sync.OnceValue(func() *prometheus.Registry {
@@ -37,7 +54,7 @@ func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.R
 	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collector{handler.newObservation(inspection)})
-		return promhttp.HandlerFor(prometheus.Gatherers{getProcessRegistry(), registry},
+		return promhttp.HandlerFor(prometheus.Gatherers{prometheus.GathererFunc(gatherProcessMetrics), registry},
 			promhttp.HandlerOpts{DisableCompression: true})
 	})
 }
@@ -54,6 +71,7 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addResourceMetrics(collector.Status)
 	sink.addRoundMetrics(collector.Inspection)
 	sink.addLastRoundMetrics(trimIdleRounds(collector.Status.Rounds, collector.Results))
+	sink.addSeriesMetrics(collector.observation)
 	sink.addNormMetrics(collector.Inspection, collector.Results)
 	sink.addEvaluationMetrics(newEvaluationState(collector.Inspection), collector.Results)
 	if !collector.Status.IsLightGateway {
@@ -142,6 +160,19 @@ func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
 		sink.addLabeledGauge("round_workstations", "Workstations in the round in progress.", "state", state,
 			float64(count))
 	}
+}
+
+// addSeriesMetrics counts the latest consecutive rounds with a condition. Idle rounds do not count.
+func (sink metricSink) addSeriesMetrics(observed *observation) {
+	sink.addGauge("consecutive_unpublished_rounds", "Latest consecutive rounds that aborted or failed.",
+		float64(countLatest(observed.listTrainingResults(), isUnpublished)))
+	rounds := observed.listTrainingRounds()
+	sink.addGauge("consecutive_low_participation_rounds", "Latest consecutive rounds with under 80% credited.",
+		float64(countLatest(rounds, hasLowParticipation)))
+	sink.addGauge("consecutive_standby_rounds", "Latest consecutive rounds in which the hospital's standby served.",
+		float64(countLatest(rounds, func(ended statistics.Participation) bool {
+			return ended.StandbyCreditCounts[observed.Status.Hospital] > 0
+		})))
 }
 
 // trimIdleRounds shortens rounds until findLastRound returns no round that results call idle.
