@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
+
+	"tavora.example/fedledger/internal/transport"
 )
 
 const (
@@ -23,6 +25,7 @@ const (
 // witnessClient follows no redirect, so that a witness cannot direct a request at the submitter's own network.
 var witnessClient = &http.Client{
 	Timeout:       witnessTimeout,
+	Transport:     &http.Transport{Proxy: transport.FindProxy, DisableKeepAlives: true},
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 

@@ -136,7 +136,7 @@ func TestDialUsesProxy(t *testing.T) {
 			}))
 		}()
 		getProxy = http.ProxyURL(&url.URL{Scheme: "http", Host: listener.Addr().String()})
-		defer func() { getProxy = http.ProxyFromEnvironment }()
+		defer func() { getProxy = FindProxy }()
 		requireEcho(t, validator.dial(t, Dialer{}), 1<<20)
 		if target := receiveValue(t, targets); target != "CONNECT "+validator.address {
 			t.Errorf("the proxy got %q", target)

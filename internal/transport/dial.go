@@ -44,8 +44,8 @@ type upgrader struct {
 	socket atomic.Pointer[bufferedSocket]
 }
 
-// getProxy is a variable because net/http reads the environment only once, and never proxies loopback addresses.
-var getProxy = http.ProxyFromEnvironment
+// getProxy is a variable because FindProxy never proxies the loopback addresses of tests.
+var getProxy = FindProxy
 
 // DialContext opens every outgoing connection. Only TestMain replaces it, for tests that run in virtual time.
 var DialContext = (&net.Dialer{}).DialContext

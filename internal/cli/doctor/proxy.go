@@ -15,6 +15,9 @@ const inspectionFix = "A proxy or firewall performs TLS inspection, or another s
 
 // getProxyFix returns "" unless err comes from a proxy.
 func getProxyFix(err error) string {
+	if errors.Is(err, transport.ErrMalformedProxy) {
+		return "Correct HTTPS_PROXY, or unset it."
+	}
 	if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "proxyconnect" {
 		return "The proxy itself is unreachable. Correct HTTPS_PROXY, or allow outgoing TCP to the proxy."
 	}
@@ -26,7 +29,7 @@ func getProxyFix(err error) string {
 	switch {
 	case refusal.StatusCode == http.StatusProxyAuthRequired:
 		return "The proxy requires a login. Set HTTPS_PROXY=http://USER:PASSWORD@" + refusal.ProxyAddress +
-			" for Basic authentication, or have this machine exempted."
+			" for Basic authentication, with each % of the login as %25, or have this machine exempted."
 	case refusal.StatusCode >= http.StatusInternalServerError:
 		return "The proxy cannot resolve or reach that address. Allow the proxy's outgoing TCP to it, and ask " +
 			"that hospital whether its validator runs and admits the proxy's address."
