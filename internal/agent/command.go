@@ -48,10 +48,7 @@ func (trainer *commandTrainer) removeFiles() {
 		<-trainer.previous.GetEnded()
 	}
 	// After an error, the next run or the agent's end repeats the removal.
-	entries, _ := os.ReadDir(trainer.directory.getExchangePath())
-	for _, entry := range entries {
-		_ = os.RemoveAll(filepath.Join(trainer.directory.getExchangePath(), entry.Name()))
-	}
+	_ = trainer.directory.removeExchangeFiles()
 }
 
 func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []byte, err error) {

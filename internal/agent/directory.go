@@ -29,7 +29,7 @@ const configVersion = 1
 //	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
 //	trainer/           mode 0700: what the trainer keeps between rounds
-//	exchange/          mode 0700: the trainer's socket or files, deleted when the agent starts and stops
+//	exchange/          mode 0700: the trainer's socket or files; emptied when the agent starts and stops
 type Directory string
 
 // Config is the content of a workstation's config.toml.
@@ -132,12 +132,11 @@ func (directory Directory) acquire() (release func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another agent may be using: %w", directory, err)
 	}
-	exchangePath := directory.getExchangePath()
 	release = func() {
-		_ = os.RemoveAll(exchangePath) // The next start reports a failure.
+		_ = directory.removeExchangeFiles() // The next start reports a failure.
 		unlock()
 	}
-	err = errors.Join(os.RemoveAll(exchangePath), durable.CreateDirectory(exchangePath, 0o700),
+	err = errors.Join(directory.prepareExchange(),
 		durable.CreateDirectory(directory.getRoundsPath(), 0o700),
 		durable.CreateDirectory(directory.getStatePath(), 0o700))
 	if err != nil {

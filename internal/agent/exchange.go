@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"tavora.example/fedledger/internal/durable"
+)
+
+// exchangeNamePattern matches what an agent of any release creates in exchange/. A volume may hold other files, such
+// as lost+found.
+var exchangeNamePattern = regexp.MustCompile(`^(trainer\.sock|run-\d+|(global|trained)\.safetensors)$`)
+
+// prepareExchange creates or empties exchange/. It never replaces it, because it may be a volume, or be mounted in the
+// trainer's container.
+func (directory Directory) prepareExchange() error {
+	path := directory.getExchangePath()
+	if err := durable.CreateDirectory(path, 0o700); err != nil {
+		return err
+	}
+	information, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	// The mode of another user's volume or of a link's target stays. Each entry of the agent has its own mode.
+	if information.IsDir() {
+		err := os.Chmod(path, 0o700)
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	return directory.removeExchangeFiles()
+}
+
+func (directory Directory) removeExchangeFiles() error {
+	entries, err := os.ReadDir(directory.getExchangePath())
+	for _, entry := range entries {
+		if exchangeNamePattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory.getExchangePath(), entry.Name())))
+		}
+	}
+	return err
+}
