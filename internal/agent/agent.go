@@ -64,6 +64,8 @@ type agent struct {
 	configuredSampleCount, reportedSampleCount uint32
 	// overrunCount counts the rounds that have ended during training since the trainer last returned a model.
 	overrunCount int
+	// ignoredTensorNames lists the tensors that reportIgnoredTensors has logged.
+	ignoredTensorNames []string
 	// reporters holds the failure reports in progress.
 	reporters sync.WaitGroup
 }

@@ -249,6 +249,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
 		work.record.WeightCap = work.weightCap
+		work.reportIgnoredTensors(trained)
 	}
 	return update, err
 }
@@ -281,6 +282,9 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	runtime.GC()
+	if task.model, err = work.round.ExpandTies(task.model); err != nil {
+		return nil, err
+	}
 	trained, err := work.runTrainer(ctx, task)
 	if err != nil {
 		return nil, err

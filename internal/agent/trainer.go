@@ -14,7 +14,7 @@ var errFileTooLarge = errors.New("oversized file")
 // task is what a trainer receives in one round.
 type task struct {
 	round uint64
-	// model is the canonical safetensors file.
+	// model is the canonical safetensors file, after ExpandTies.
 	model    []byte
 	deadline time.Time
 	// seed has 32 bits because NumPy and scikit-learn accept no more.

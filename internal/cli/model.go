@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,10 +43,14 @@ func (description modelDescription) writeTable(table io.Writer) {
 	fmt.Fprintln(table, "tensor\tdtype\tshape\telements\trule")
 	for _, spec := range description.Tensors {
 		rule := string(spec.Rule)
+		if spec.IsConstant {
+			rule += ", constant"
+		}
 		if spec.TiedTo != "" {
 			rule = fmt.Sprintf("tied to %q", spec.TiedTo)
 		}
-		fmt.Fprintf(table, "%q\t%s\t%v\t%d\t%s\n", spec.Name, spec.DType, spec.Shape, spec.CountElements(), rule)
+		tensor := spec.GetFileTensor()
+		fmt.Fprintf(table, "%q\t%s\t%v\t%d\t%s\n", spec.Name, tensor.DType, tensor.Shape, spec.CountElements(), rule)
 	}
 	fmt.Fprintf(table, "\n%d tensors, %d averaged parameters, model digest %s\n",
 		len(description.Tensors), description.ParameterCount, description.Digest)
@@ -57,11 +60,8 @@ func (description modelDescription) writeTable(table io.Writer) {
 func loadCanonicalModel(
 	path string, manifest *model.Manifest, options model.InferOptions,
 ) (*model.Manifest, []byte, error) {
-	file, err := os.ReadFile(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	if manifest == nil {
+	file, err := readModelFile(path)
+	if err == nil && manifest == nil {
 		manifest, err = model.InferManifest(file, options)
 	}
 	if err == nil {

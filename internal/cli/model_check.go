@@ -17,6 +17,8 @@ type updateReport struct {
 	Tensors   []model.TensorReport `json:"tensors"`
 	NormLimit float64              `json:"norm_limit"`
 	Clipping  model.Clipping       `json:"clipping,omitzero"`
+	// IgnoredTensors lists the kept tensors that have changed.
+	IgnoredTensors []string `json:"ignored_tensors,omitempty"`
 	// refusal is why a workstation would refuse the update, or nil.
 	refusal error
 }
@@ -78,7 +80,8 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 	if err != nil {
 		report.refusal = fmt.Errorf("a workstation would refuse this update: %w", err)
 	}
-	return report, nil
+	report.IgnoredTensors, err = manifest.ListIgnoredTensors(global, trained)
+	return report, err
 }
 
 func (report *updateReport) writeTable(table io.Writer) {
@@ -91,6 +94,9 @@ func (report *updateReport) writeTable(table io.Writer) {
 	if report.refusal == nil {
 		fmt.Fprintf(table, "\nThe norm is %.4g, and the smallest clipping factor is %.3g (%.3g for statistics).\n",
 			report.Clipping.Norm, report.Clipping.Factor, report.Clipping.StatisticsFactor)
+	}
+	for _, name := range report.IgnoredTensors {
+		fmt.Fprintf(table, "%q has changed, but its rule is kept, so no round applies that.\n", name)
 	}
 	for _, tensor := range report.Tensors {
 		if tensor.IsUnchanged {

@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,11 +18,12 @@ const (
 	TiedKey = "fedledger.tied"
 )
 
+// newLayout returns the layout of the canonical file. An omitted tensor has the offset of its source.
 func (manifest *Manifest) newLayout() (*safetensors.Layout, error) {
 	tensors := make([]safetensors.Tensor, len(manifest.Tensors))
 	order, ties := make([]string, len(tensors)), map[string]string{}
 	for index, spec := range manifest.Tensors {
-		tensors[index] = safetensors.Tensor{Name: spec.Name, DType: spec.DType, Shape: spec.Shape}
+		tensors[index] = spec.GetFileTensor()
 		order[index] = spec.Name
 		if spec.TiedTo != "" {
 			ties[spec.Name] = spec.TiedTo
@@ -31,7 +33,26 @@ func (manifest *Manifest) newLayout() (*safetensors.Layout, error) {
 	if len(ties) > 0 {
 		metadata[TiedKey] = string(canonical.EncodeJSON(ties))
 	}
-	return safetensors.NewLayout(tensors, metadata)
+	if !manifest.OmitsTiedTensors {
+		return safetensors.NewLayout(tensors, metadata)
+	}
+	if len(ties) == 0 || len(manifest.indexByName()) != len(tensors) {
+		return nil, errors.New("omits_tied_tensors=true, expected a tied tensor and no duplicate name")
+	}
+	tensors = slices.DeleteFunc(tensors, func(tensor safetensors.Tensor) bool { return ties[tensor.Name] != "" })
+	layout, err := safetensors.NewLayout(tensors, metadata)
+	if err != nil {
+		return nil, err
+	}
+	offsets := make(map[string]int, len(tensors))
+	for index, tensor := range tensors {
+		offsets[tensor.Name] = layout.Offsets[index]
+	}
+	layout.Offsets = make([]int, len(manifest.Tensors))
+	for index, spec := range manifest.Tensors {
+		layout.Offsets[index] = offsets[spec.getSourceName()]
+	}
+	return layout, nil
 }
 
 func requireValue[T any](value T, err error) T {
@@ -99,15 +120,17 @@ func (manifest *Manifest) orderTensors(parsed []safetensors.Tensor) ([][]byte, e
 			return nil, fmt.Errorf("tensor %q is not in the model's manifest", tensor.Name)
 		}
 		spec := manifest.Tensors[index]
+		expected := spec.GetFileTensor()
 		source, hasSource := sources[spec.getSourceName()]
 		switch {
-		case tensor.DType != spec.DType:
-			return nil, fmt.Errorf("tensor %q has dtype %s, expected %s", spec.Name, tensor.DType, spec.DType)
-		case !slices.Equal(tensor.Shape, spec.Shape) && spec.TiedTo != "":
+		case tensor.DType != expected.DType:
+			return nil, fmt.Errorf("tensor %q has dtype %s, expected %s", spec.Name, tensor.DType, expected.DType)
+		case !slices.Equal(tensor.Shape, expected.Shape) && spec.TiedTo != "":
 			return nil, fmt.Errorf("tensor %q has shape %v, expected the %v of %q: a slice is not a tie, so omit it "+
-				"or write the model with fedledger.save_model", spec.Name, tensor.Shape, spec.Shape, spec.TiedTo)
-		case !slices.Equal(tensor.Shape, spec.Shape):
-			return nil, fmt.Errorf("tensor %q has shape %v, expected %v", spec.Name, tensor.Shape, spec.Shape)
+				"or write the model with fedledger.save_model",
+				spec.Name, tensor.Shape, expected.Shape, spec.TiedTo)
+		case !slices.Equal(tensor.Shape, expected.Shape):
+			return nil, fmt.Errorf("tensor %q has shape %v, expected %v", spec.Name, tensor.Shape, expected.Shape)
 		case hasSource && !bytes.Equal(tensor.Data, source.Data):
 			return nil, fmt.Errorf("tensors %q and %q are tied, but their values differ", source.Name, spec.Name)
 		}
@@ -129,7 +152,7 @@ func (spec TensorSpec) getSourceName() string {
 }
 
 // Canonicalize returns the canonical form of a file that matches the manifest and whose averaged tensors are finite.
-// Its SHA-256 is the model digest. It holds every tensor, tied ones included, and none of the input's metadata.
+// Its SHA-256 is the model digest. It holds none of the input's metadata.
 func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 	sources, err := manifest.matchTensors(file)
 	if err != nil {
@@ -142,7 +165,9 @@ func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 				return nil, err
 			}
 		}
-		copy(tensors[index], sources[index])
+		if manifest.isStored(spec) {
+			copy(tensors[index], sources[index])
+		}
 	}
 	return canonicalFile, nil
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -46,7 +47,9 @@ func inferModel(file []byte, overrides ...Override) (*Manifest, []byte) {
 }
 
 func readValues(file []byte, name string) []float64 {
-	tensor := requireValue(safetensors.Parse(file)).IndexByName()[name]
+	parsed := requireValue(safetensors.Parse(file))
+	name = cmp.Or(requireValue(readTies(parsed.Metadata, parsed.IndexByName()))[name], name)
+	tensor := parsed.IndexByName()[name]
 	values := make([]float64, len(tensor.Data)/tensor.DType.GetSize())
 	tensor.DType.DecodeFloats(values, tensor.Data)
 	return values

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -20,12 +21,12 @@ type InferOptions struct {
 	// Overrides apply in order, so the last match wins. Each must match a tensor. An override that matches a tied
 	// tensor applies to all tensors that share its values.
 	Overrides []Override
-	// Previous, if not nil, replaces the default rule of each float tensor whose name it has.
+	// Previous, if not nil, replaces the default rule of each tensor whose name it has.
 	Previous *Manifest
 }
 
-// InferManifest returns a valid manifest for a safetensors file. By default, float tensors are averaged and all
-// others are kept.
+// InferManifest returns a valid manifest for a safetensors file. By default, float and complex tensors are averaged
+// and all others are kept.
 func InferManifest(file []byte, options InferOptions) (*Manifest, error) {
 	parsed, err := safetensors.Parse(file)
 	if err != nil {
@@ -47,6 +48,7 @@ func InferManifest(file []byte, options InferOptions) (*Manifest, error) {
 	if err := manifest.setRules(tensors, rules); err != nil {
 		return nil, err
 	}
+	manifest.selectTieStorage(file)
 	if err := manifest.Validate(); err != nil {
 		return nil, err
 	}
@@ -80,19 +82,26 @@ func (manifest *Manifest) resolveOverrides(options InferOptions) (map[string]Rul
 func (manifest *Manifest) setRules(tensors [][]byte, rules map[string]Rule) error {
 	for index := range manifest.Tensors {
 		spec := &manifest.Tensors[index]
-		if !spec.DType.IsFloat() {
-			spec.Rule = cmp.Or(rules[spec.getSourceName()], Kept)
+		rule, isChosen := rules[spec.getSourceName()]
+		if !isAveragable(spec.DType) {
+			spec.Rule = cmp.Or(rule, Kept)
+			spec.IsConstant = !isChosen && !spec.isCounter()
 			continue
 		}
-		spec.Rule = cmp.Or(rules[spec.getSourceName()], Averaged)
+		spec.Rule = cmp.Or(rule, Averaged)
 		if spec.Rule != Averaged {
 			continue
+		}
+		if spec.DType == safetensors.C64 {
+			spec.DType = safetensors.F32
+			spec.Shape = slices.Concat(spec.Shape, []int{2})
+			spec.IsComplex = true
 		}
 		if err := spec.checkFinite(tensors[index]); err != nil {
 			return err
 		}
 		_, hasVarianceName := findMeanName(spec.Name)
-		spec.RoundsTowardZero = hasVarianceName || manifest.isUnnamedBatchNorm(index-1, tensors)
+		spec.RoundsTowardZero = !spec.IsComplex && (hasVarianceName || manifest.isUnnamedBatchNorm(index-1, tensors))
 	}
 	indexes := manifest.indexByName()
 	for index, spec := range manifest.Tensors {

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// MaxParameterCount limits the elements of all tensors, kept and tied ones included, and thereby the file size.
+	// MaxParameterCount limits the elements of the canonical file, kept ones included, and thereby its size.
 	MaxParameterCount = 200_000_000
 	// MaxManifestSize limits the wire encoding of a manifest, in bytes, because the ledger orders it.
 	MaxManifestSize = 1 << 20
@@ -48,11 +48,17 @@ type TensorSpec struct {
 	RoundsTowardZero bool `json:"rounds_toward_zero,omitempty"`
 	// TiedTo names the tensor whose values this one shares. A tied tensor adds no coordinate to an update.
 	TiedTo string `json:"tied_to,omitempty"`
+	// IsComplex marks an averaged tensor of C64 in files. DType is then F32, and Shape ends with its 2 components.
+	IsComplex bool `json:"complex,omitempty"`
+	// IsConstant marks a tensor that is kept only because its dtype cannot be averaged. An update must not change it.
+	IsConstant bool `json:"constant,omitempty"`
 }
 
 // Manifest lists the tensors of a model in the order that positional clients use.
 type Manifest struct {
 	Tensors []TensorSpec `json:"tensors"`
+	// OmitsTiedTensors states that the canonical file holds tied values once. Up to format 4, it held each name.
+	OmitsTiedTensors bool `json:"omits_tied_tensors,omitempty"`
 }
 
 // Validate checks a manifest from any source.
@@ -66,7 +72,7 @@ func (manifest *Manifest) Validate() error {
 	if _, err := manifest.newLayout(); err != nil {
 		return err
 	}
-	indexes, elementCount := manifest.indexByName(), 0
+	indexes := manifest.indexByName()
 	for _, spec := range manifest.Tensors {
 		err := spec.validate()
 		if err == nil && spec.TiedTo != "" {
@@ -75,10 +81,9 @@ func (manifest *Manifest) Validate() error {
 		if err != nil {
 			return fmt.Errorf("tensor %q: %w", spec.Name, err)
 		}
-		elementCount += spec.CountElements()
 	}
-	if elementCount > MaxParameterCount {
-		return fmt.Errorf("model has %d parameters, expected at most %d", elementCount, MaxParameterCount)
+	if err := manifest.checkElementCount(); err != nil {
+		return err
 	}
 	if manifest.CountParameters() == 0 {
 		return errors.New("model has no averaged coordinate")
@@ -94,6 +99,11 @@ func (spec TensorSpec) validate() error {
 		return fmt.Errorf("shape has %d dimensions, expected at most %d", len(spec.Shape), maxRank)
 	case !isFinite(spec.Bound):
 		return fmt.Errorf("bound=%g, expected a finite value", spec.Bound)
+	case spec.IsComplex && (spec.DType != safetensors.F32 || !spec.hasComponentAxis() || spec.Rule != Averaged):
+		return fmt.Errorf("complex=true with %s %v %s, expected an averaged F32 tensor whose last dimension is 2",
+			spec.DType, spec.Shape, spec.Rule)
+	case spec.IsConstant && spec.Rule != Kept:
+		return fmt.Errorf("constant=true with rule %q, expected %q", spec.Rule, Kept)
 	case spec.Rule == Kept && spec.RoundsTowardZero:
 		return fmt.Errorf("rounds_toward_zero=true, expected false for rule %q", Kept)
 	case spec.Rule == Kept:
@@ -101,7 +111,7 @@ func (spec TensorSpec) validate() error {
 	case spec.Rule != Averaged:
 		return fmt.Errorf("rule=%q, expected %q or %q", spec.Rule, Averaged, Kept)
 	case !spec.DType.IsFloat():
-		return fmt.Errorf("dtype %s cannot be averaged, expected F16, BF16, F32 or F64", spec.DType)
+		return fmt.Errorf("dtype %s cannot be averaged, expected F16, BF16, F32, F64 or C64", spec.DType)
 	}
 	return nil
 }
@@ -113,11 +123,24 @@ func (manifest *Manifest) validateTie(spec TensorSpec, indexes map[string]int) e
 	}
 	target := manifest.Tensors[index]
 	if spec.DType != target.DType || !slices.Equal(spec.Shape, target.Shape) || spec.Rule != target.Rule ||
-		spec.RoundsTowardZero != target.RoundsTowardZero {
+		spec.RoundsTowardZero != target.RoundsTowardZero || spec.IsComplex != target.IsComplex ||
+		spec.IsConstant != target.IsConstant {
 		return fmt.Errorf("tied to %q but differs from it: %+v, expected the settings of %+v",
 			spec.TiedTo, spec, target)
 	}
 	return nil
+}
+
+func (spec TensorSpec) hasComponentAxis() bool {
+	return len(spec.Shape) > 0 && spec.Shape[len(spec.Shape)-1] == 2
+}
+
+// GetFileTensor returns the name, dtype and shape that the tensor has in files.
+func (spec TensorSpec) GetFileTensor() safetensors.Tensor {
+	if spec.IsComplex && spec.hasComponentAxis() {
+		return safetensors.Tensor{Name: spec.Name, DType: safetensors.C64, Shape: spec.Shape[:len(spec.Shape)-1]}
+	}
+	return safetensors.Tensor{Name: spec.Name, DType: spec.DType, Shape: spec.Shape}
 }
 
 // CountElements returns the product of the dimensions.

@@ -29,7 +29,7 @@ func (manifest *Manifest) ListStatistics() []Statistics {
 	meanCandidates := make([][]int, len(manifest.Tensors))
 	for index, spec := range manifest.Tensors {
 		meanName, isNamed := findMeanName(spec.Name)
-		if spec.Rule != Averaged || !isNamed && !spec.RoundsTowardZero {
+		if spec.Rule != Averaged || spec.IsComplex || !isNamed && !spec.RoundsTowardZero {
 			continue
 		}
 		if !isNamed && (manifest.hasBatchNormShapes(index-1) || manifest.hasKerasBatchNormShapes(index-1)) {

@@ -2,8 +2,8 @@ package model
 
 import "fmt"
 
-// listInheritedRules returns, by source name, the rule that each float tensor has in previous, which may be nil. The
-// rule of any other dtype was not a choice, so it does not carry over. A new source takes the rule of its first alias.
+// listInheritedRules returns, by source name, the rule that each tensor has in previous, which may be nil. A rule that
+// only followed from the dtype does not carry over. A new source takes the rule of its first alias.
 func (manifest *Manifest) listInheritedRules(previous *Manifest) map[string]Rule {
 	rules := map[string]Rule{}
 	if previous == nil {
@@ -12,7 +12,7 @@ func (manifest *Manifest) listInheritedRules(previous *Manifest) map[string]Rule
 	indexes := previous.indexByName()
 	for _, spec := range manifest.Tensors {
 		index, isFound := indexes[spec.Name]
-		if !isFound || !spec.DType.IsFloat() || !previous.Tensors[index].DType.IsFloat() {
+		if !isFound || !spec.canInheritRule(previous.Tensors[index]) {
 			continue
 		}
 		if _, hasRule := rules[spec.getSourceName()]; spec.TiedTo == "" || !hasRule {
@@ -20,6 +20,13 @@ func (manifest *Manifest) listInheritedRules(previous *Manifest) map[string]Rule
 		}
 	}
 	return rules
+}
+
+func (spec TensorSpec) canInheritRule(previous TensorSpec) bool {
+	if previous.DType.IsFloat() {
+		return isAveragable(spec.DType)
+	}
+	return spec.DType == previous.DType && !previous.IsConstant && !previous.isCounter()
 }
 
 // ListDifferences returns one line of text for each tensor that was added, removed or changed since previous, and one
@@ -56,7 +63,11 @@ func (manifest *Manifest) ListDifferences(previous *Manifest) []string {
 
 // describeSettings states every field of spec except its name.
 func (spec TensorSpec) describeSettings() string {
-	text := fmt.Sprintf("%s %v %s", spec.DType, spec.Shape, spec.Rule)
+	tensor := spec.GetFileTensor()
+	text := fmt.Sprintf("%s %v %s", tensor.DType, tensor.Shape, spec.Rule)
+	if spec.IsConstant {
+		text += ", as a constant"
+	}
 	if spec.RoundsTowardZero {
 		text += ", as a variance"
 	}

@@ -76,6 +76,9 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 		return nil, fmt.Errorf("global model: %w", err)
 	}
 	trainedTensors, err := manifest.matchTrainedTensors(trained)
+	if err == nil {
+		err = manifest.checkConstants(globalTensors, trainedTensors)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("trained model: %w", err)
 	}

@@ -93,6 +93,25 @@ for task in fedledger.receive_tasks():
     np.testing.assert_array_equal(fedledger.load_arrays(tmp_path / "trained")["head"], np.full((2, 3), 3))
 
 
+def test_command_without_the_package_gets_every_tensor(tmp_path: Path) -> None:
+    script = """
+import os, safetensors.numpy
+arrays = safetensors.numpy.load_file(os.environ["FEDLEDGER_INPUT"])
+trained = {name: arrays[name] + 1j for name in ("filter", "alias")} | {"step": arrays["step"] + 1}
+safetensors.numpy.save_file(trained, os.environ["FEDLEDGER_OUTPUT"], {"fedledger.sample_count": "1"})
+"""
+    weight = np.ones(2, np.complex64)
+    fedledger.save_model({"filter": weight, "alias": weight, "step": np.zeros(1, np.int64)}, tmp_path / "model")
+    flags = [f"--model={tmp_path}/model", f"--output={tmp_path}/trained", f"--directory={tmp_path}/demo", "--rounds=2"]
+    command = ["fedledger", "demo", *flags, *PLAIN_AVERAGING_FLAGS, "--", sys.executable, "-c", script]
+    subprocess.run(command, check=True, timeout=120)
+    assert safetensors.numpy.load_file(tmp_path / "trained").keys() == {"filter", "step"}
+    np.testing.assert_allclose(fedledger.load_arrays(tmp_path / "trained")["alias"], weight + 2j, atol=1e-5)
+    log = "".join(path.read_text() for path in (tmp_path / "demo/workstations/0").glob("*.log"))
+    (warning,) = [line for line in log.splitlines() if "the rule kept" in line]
+    assert "step" in warning
+
+
 def test_missing_agent_is_named(tmp_path: Path, caplog: pytest.LogCaptureFixture) -> None:
     with pytest.raises(ConnectionError, match=r"no agent listened on .*trainer\.sock"):
         next(fedledger.receive_tasks(tmp_path, connect_timeout=1))

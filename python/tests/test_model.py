@@ -2,13 +2,13 @@ import json
 from pathlib import Path
 from typing import Any
 
+import fedledger
 import numpy as np
 import pytest
 import safetensors.numpy
-
-import fedledger
 from fedledger._format import NUMPY_DTYPES, StoredTensor, parse_file
 from fedledger._model import convert_trained_tensors, copy_to_arrays
+from file_task import create_task
 
 
 def create_arrays() -> dict[str, fedledger.Array]:
@@ -109,3 +109,15 @@ def test_bfloat16_scalar_is_converted_in_both_directions() -> None:
     model = {"scale": StoredTensor("BF16", np.array(0x4020, np.uint16))}
     assert copy_to_arrays(model)["scale"].tolist() == 2.5
     assert convert_trained_tensors({"scale": np.float32(2.5)}, model)["scale"].array.tolist() == 0x4020
+
+
+def test_tied_values_are_written_once(tmp_path: Path) -> None:
+    weight = np.zeros(10_000, np.float32)
+    fedledger.save_model({"a": weight, "b": weight, "c": weight}, tmp_path / "model")
+    task = create_task(tmp_path / "model", tmp_path / "trained")
+    task.send([array.astype(np.float64) + 1 for array in task.get_arrays().values()], sample_count=1)
+    for name, value in (("model", 0), ("trained", 1)):
+        assert (tmp_path / name).stat().st_size < 2 * weight.nbytes
+        arrays = fedledger.load_arrays(tmp_path / name)
+        assert list(arrays) == ["a", "b", "c"]
+        np.testing.assert_array_equal(arrays["c"], weight + value, strict=True)

@@ -27,6 +27,7 @@ const (
 	BF16 DType = "BF16"
 	F32  DType = "F32"
 	F64  DType = "F64"
+	C64  DType = "C64"
 	I64  DType = "I64"
 	Bool DType = "BOOL"
 )
@@ -40,7 +41,7 @@ func (dtype DType) GetSize() int {
 		return 2
 	case F32, "U32", "I32":
 		return 4
-	case F64, I64, "U64", "C64":
+	case F64, I64, "U64", C64:
 		return 8
 	}
 	return 0

@@ -67,6 +67,31 @@ func Parse(data []byte) (*File, error) {
 	return file, nil
 }
 
+// GetHeaderEnd returns how many bytes ParseHeader needs of a file that begins with start. For a start that is too short
+// or has an invalid header size, that is len(start).
+func GetHeaderEnd(start []byte) int {
+	if len(start) < prefixSize || binary.LittleEndian.Uint64(start) > MaxHeaderSize {
+		return len(start)
+	}
+	return prefixSize + int(binary.LittleEndian.Uint64(start))
+}
+
+// ParseHeader returns the metadata and the tensors, without their Data, of a file that begins with start.
+func ParseHeader(start []byte) (*File, error) {
+	header, _, err := splitHeader(start)
+	if err != nil {
+		return nil, err
+	}
+	file, entries, err := parseHeader(header)
+	if err != nil {
+		return nil, fmt.Errorf("invalid safetensors header: %w", err)
+	}
+	for _, entry := range entries {
+		file.Tensors = append(file.Tensors, entry.tensor)
+	}
+	return file, nil
+}
+
 func splitHeader(data []byte) (header, body []byte, err error) {
 	headerSize := uint64(0)
 	if len(data) >= prefixSize {

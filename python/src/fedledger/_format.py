@@ -79,8 +79,10 @@ def _get_natural_key(name: str) -> tuple[str, str]:
 
 
 def encode_file(tensors: Mapping[str, StoredTensor], metadata: Mapping[str, str]) -> list[memoryview]:
-    """Return the parts of a file. They share memory with each tensor that is already in row-major order."""
-    header: dict[str, object] = {"__metadata__": metadata}
+    """Return the parts of a file, which holds tied values once. They share memory with each row-major tensor."""
+    ties = {name: tensor.tied_to for name, tensor in tensors.items() if tensor.tied_to in tensors}
+    tensors = {name: tensor for name, tensor in tensors.items() if name not in ties}
+    header: dict[str, object] = {"__metadata__": {**metadata, TIED_KEY: json.dumps(ties)} if ties else metadata}
     parts = []
     offset = 0
     # Descending item size aligns every tensor.

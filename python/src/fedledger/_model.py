@@ -12,7 +12,6 @@ import numpy as np
 from fedledger._format import (
     NUMPY_DTYPES,
     ORDER_KEY,
-    TIED_KEY,
     TORCH_DTYPES,
     Array,
     StoredTensor,
@@ -42,16 +41,15 @@ def save_model(tensors: Tensors, path: str | os.PathLike[str]) -> None:
     named = {name: _materialize_tensor(name, value) for name, value in named.items()}
     stored = {name: _store_tensor(name, value) for name, value in named.items()}
     sources: dict[object, str] = {}
-    ties = {}
     for name, value in named.items():
         dtype, array, _ = stored[name]
         # The array of a tensor on a GPU is a copy, so the tensor's own address and strides count.
         location = (value.device, value.data_ptr(), value.stride()) if _is_torch_tensor(value) else array.ctypes.data
         source = sources.setdefault((location, dtype, array.shape, array.strides), name)
         if source != name and array.size > 0:
-            ties[name] = source
+            stored[name] = stored[name]._replace(tied_to=source)
     with Path(path).open("wb") as file:
-        file.writelines(encode_file(stored, {ORDER_KEY: json.dumps(list(stored)), TIED_KEY: json.dumps(ties)}))
+        file.writelines(encode_file(stored, {ORDER_KEY: json.dumps(list(stored))}))
 
 
 def load_arrays(path: str | os.PathLike[str]) -> dict[str, Array]:
@@ -80,7 +78,7 @@ def copy_to_state_dict(model: Mapping[str, StoredTensor]) -> dict[str, "torch.Te
 def convert_trained_tensors(
     tensors: Tensors, model: Mapping[str, StoredTensor], kept_names: Container[str] = ()
 ) -> dict[str, StoredTensor]:
-    """Name `tensors` and round their floats to the dtypes of `model`. The agent refuses any other mismatch."""
+    """Name `tensors`, mark tied copies, and round floats to the dtypes of `model`. The agent refuses any mismatch."""
     if not isinstance(tensors, Mapping):
         names = [name for name in model if len(tensors) == len(model) or name not in kept_names]
         if len(tensors) != len(names):
@@ -89,12 +87,20 @@ def convert_trained_tensors(
             )
         tensors = dict(zip(names, tensors, strict=True))
     stored = {name: _store_tensor(name, value) for name, value in tensors.items()}
+    for name, tensor in stored.items():
+        source_name = model[name].tied_to if name in model else None
+        if source_name is not None and source_name in stored and _are_equal(tensor, stored[source_name]):
+            stored[name] = tensor._replace(tied_to=source_name)
     # All tensors use one fresh seed, so that tied tensors stay equal.
     seed = np.random.SeedSequence()
     return {
-        name: _convert_dtype(tensor, model[name].dtype, seed) if name in model else tensor
+        name: _convert_dtype(tensor, model[name].dtype, seed) if name in model and not tensor.tied_to else tensor
         for name, tensor in stored.items()
     }
+
+
+def _are_equal(tensor: StoredTensor, source: StoredTensor) -> bool:
+    return tensor.dtype == source.dtype and np.array_equal(tensor.array, source.array)
 
 
 def _is_torch_tensor(value: object) -> bool:
@@ -128,7 +134,8 @@ def _store_tensor(name: str, value: Any) -> StoredTensor:
     type_name = str(value.dtype).removeprefix("torch.") if is_torch else value.dtype.name
     dtype = _DTYPES_BY_NAME.get(type_name, "")
     if dtype not in (TORCH_DTYPES if is_torch else NUMPY_DTYPES):
-        raise TypeError(f"tensor {name!r} has dtype {type_name}, which cannot be stored as safetensors")
+        advice = "; convert it to complex64" if type_name.startswith("complex") else ""
+        raise TypeError(f"tensor {name!r} has dtype {type_name}, which cannot be stored as safetensors{advice}")
     storage_type = get_storage_type(dtype)
     if is_torch:
         return StoredTensor(dtype, value.view(getattr(sys.modules["torch"], storage_type)).numpy())

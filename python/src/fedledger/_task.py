@@ -46,7 +46,7 @@ class Task:
     configuration: dict[str, Any] = field(default_factory=dict)
     """The training configuration that a quorum of hospitals has approved."""
     model_digest: str = ""
-    """The hexadecimal SHA-256 of the global model's file."""
+    """The hexadecimal SHA-256 of the global model's canonical file."""
     applied_round_count: int = 0
     """The number of rounds that have trained the global model. It skips aborted rounds and follows a rollback."""
     metric_names: tuple[str, ...] = ()

@@ -1,0 +1,72 @@
+package model
+
+import (
+	"fmt"
+
+	"tavora.example/fedledger/internal/model/safetensors"
+)
+
+// isStored reports whether the canonical file holds the data of spec under its own name.
+func (manifest *Manifest) isStored(spec TensorSpec) bool {
+	return spec.TiedTo == "" || !manifest.OmitsTiedTensors
+}
+
+// checkElementCount applies MaxParameterCount to the canonical file.
+func (manifest *Manifest) checkElementCount() error {
+	elementCount := 0
+	for _, spec := range manifest.Tensors {
+		if manifest.isStored(spec) {
+			elementCount += spec.CountElements()
+		}
+	}
+	if elementCount > MaxParameterCount {
+		return fmt.Errorf("model has %d parameters, expected at most %d", elementCount, MaxParameterCount)
+	}
+	return nil
+}
+
+// CheckModelSize refuses a model that is too large by its header, which need not have the tensors' Data.
+func CheckModelSize(header *safetensors.File) error {
+	specs, err := readStructure(header)
+	if err != nil {
+		return err
+	}
+	return (&Manifest{Tensors: specs, OmitsTiedTensors: true}).checkElementCount()
+}
+
+// selectTieStorage omits the tied tensors from the canonical file, unless file is a canonical one with every tensor,
+// such as an export of format 4. Its digest then stays the same.
+func (manifest *Manifest) selectTieStorage(file []byte) {
+	layout, err := manifest.newLayout()
+	if err == nil {
+		_, err = manifest.splitCanonical(layout, file)
+	}
+	if err == nil && manifest.checkElementCount() == nil {
+		return
+	}
+	for _, spec := range manifest.Tensors {
+		manifest.OmitsTiedTensors = manifest.OmitsTiedTensors || spec.TiedTo != ""
+	}
+}
+
+// ExpandTies returns the canonical file with a copy of each tied tensor, for trainers that do not read TiedKey. It
+// returns file itself if that has every tensor, or if the copies would exceed MaxParameterCount.
+func (manifest *Manifest) ExpandTies(file []byte) ([]byte, error) {
+	expanded := &Manifest{Tensors: manifest.Tensors}
+	if isTooLarge := expanded.checkElementCount() != nil; isTooLarge || !manifest.OmitsTiedTensors {
+		return file, nil
+	}
+	sources, err := manifest.splitCanonical(requireValue(manifest.newLayout()), file)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := expanded.newLayout()
+	if err != nil {
+		return nil, err
+	}
+	expandedFile, tensors := expanded.newFile(layout)
+	for index, source := range sources {
+		copy(tensors[index], source)
+	}
+	return expandedFile, nil
+}

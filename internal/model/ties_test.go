@@ -1,0 +1,59 @@
+package model
+
+import (
+	"bytes"
+	"testing"
+
+	"tavora.example/fedledger/internal/model/safetensors"
+)
+
+func buildTiedFile(value float64) []byte {
+	return buildFile(map[string]string{TiedKey: `{"a": "weight", "z": "weight", "positions2": "positions"}`},
+		newF32("weight", value, 2), newF32("bias", 3), newCounter("positions", 4))
+}
+
+func TestTiedValuesAreStoredOnceAndExpandedForTrainers(t *testing.T) {
+	manifest, global := inferModel(buildTiedFile(1))
+	next := applyTrained(manifest, global, buildTiedFile(1.25))
+	if count := len(requireValue(safetensors.Parse(next)).Tensors); count != 3 {
+		t.Fatalf("the canonical file has %d tensors, expected the 3 sources", count)
+	}
+	replaced := requireValue(manifest.ReplaceAveraged(global, requireValue(manifest.ExtractAveraged(next))))
+	if !bytes.Equal(replaced, next) || bytes.Equal(next, global) {
+		t.Error("the averaged tensors do not turn the global model into a different next one")
+	}
+	format4 := &Manifest{Tensors: manifest.Tensors}
+	expanded := requireValue(manifest.ExpandTies(next))
+	expected := applyTrained(format4, requireValue(format4.Canonicalize(global)), buildTiedFile(1.25))
+	if !bytes.Equal(expanded, expected) || len(requireValue(safetensors.Parse(expanded)).Tensors) != 6 {
+		t.Errorf("the expanded file is %q, expected that of format 4, %q", expanded, expected)
+	}
+}
+
+func TestCanonicalFileOfEitherFormKeepsItsDigest(t *testing.T) {
+	manifest, global := inferModel(buildTiedFile(1))
+	for _, file := range [][]byte{global, requireValue(manifest.ExpandTies(global))} {
+		if _, actual := inferModel(file); !bytes.Equal(actual, file) {
+			t.Errorf("the canonical form is %q, expected %q", actual, file)
+		}
+	}
+}
+
+func TestSizeLimitCountsTiedValuesOnce(t *testing.T) {
+	source := TensorSpec{Name: "source", DType: safetensors.F16, Shape: []int{MaxParameterCount}, Rule: Averaged}
+	alias := source
+	alias.Name = "alias"
+	alias.TiedTo = source.Name
+	manifest := &Manifest{Tensors: []TensorSpec{source, alias}}
+	// Blocks of protocols 1 to 4 must still refuse this manifest.
+	checkError(t, manifest.Validate(), "400000000 parameters")
+	manifest.OmitsTiedTensors = true
+	if err := manifest.Validate(); err != nil || manifest.GetFileSize() > 2*MaxParameterCount+1024 {
+		t.Errorf("error=%v, file size %d, expected the source's data only", err, manifest.GetFileSize())
+	}
+	if file := requireValue(manifest.ExpandTies([]byte("file"))); string(file) != "file" {
+		t.Errorf("ExpandTies returned %d bytes, expected its argument", len(file))
+	}
+	manifest.Tensors = append(manifest.Tensors, alias)
+	checkError(t, manifest.Validate(), "duplicate name")
+}
