@@ -76,6 +76,20 @@ func TestCommandsOnRealLedger(t *testing.T) {
 		strings.Count(statement, "\nhospital-") != 4 {
 		t.Errorf("the statements are\n%s\nand\n%s\nexpected the same 4 rows", statement, other)
 	}
+	if actual := runAudit(0, "statement", "--excel", "--from", "2020-01-01", directory); actual != "\ufeff"+statement {
+		t.Errorf("the statement for Excel is %q, expected a byte order mark before %q", actual, statement)
+	}
+	expected := strings.NewReplacer("from,to", "first_round,last_round", "2020-01-01T00:00:00Z,", "1,2").
+		Replace(statement)
+	if actual := runAudit(0, "statement", "--rounds", "1-2", directory); actual != expected {
+		t.Errorf("the statement of rounds 1 to 2 is\n%s\nexpected\n%s", actual, expected)
+	}
+	for _, flags := range [][]string{
+		{"--rounds", "2-1"}, {"--rounds", ""}, {"--rounds", "1-"}, {"--rounds", "1", "--month", "2020-01"},
+		{"--excel", "--json"},
+	} {
+		runAudit(1, append([]string{"statement", directory}, flags...)...)
+	}
 
 	genesis := requireValue(workstation.ParseGenesis(requireValue(os.ReadFile(layout.GetGenesisPath()))))
 	creditCount := 0

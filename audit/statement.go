@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,12 @@ import (
 type Period struct {
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
+}
+
+// RoundRange selects the rounds from FirstRound to LastRound, both included.
+type RoundRange struct {
+	FirstRound uint64 `json:"first_round,omitzero"`
+	LastRound  uint64 `json:"last_round,omitzero"`
 }
 
 // Totals counts contributions and their samples by the outcome of their rounds.
@@ -56,10 +63,13 @@ type Credit struct {
 
 // Statement is the credit of each hospital that is or was a member, sorted by name.
 type Statement struct {
+	// Period and RoundRange are zero unless they have selected the rounds.
 	Period
-	// IsFinal reports that a round has ended at or after To, and that no correction of wrong clocks can move it, so
-	// no later round can fall in the period. After a gap of over 5 minutes between rounds, that takes as long as the
-	// gap, up to 7 days. Under a witness policy, only witnessed rounds count.
+	RoundRange
+	// IsFinal reports that the round after LastRound has ended.
+	// For a period, it reports that a round has ended at or after To, and that no correction of wrong clocks can move
+	// it, so no later round can fall in the period. After a gap of over 5 minutes between rounds, that takes as long as
+	// the gap, up to 7 days. Under a witness policy, only witnessed rounds count.
 	IsFinal bool `json:"final"`
 	// Checkpoint is the part of the log that the statement rests on. If IsFinal, it ends with the first such round,
 	// so every longer copy of the log gives the same statement. Otherwise it is the directory's checkpoint.
@@ -79,8 +89,23 @@ func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, p
 		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end",
 			formatTime(period.From), formatTime(period.To))
 	}
+	return computeStatement(ctx, genesis, directory, Statement{Period: period})
+}
+
+// ComputeRoundStatement is ComputeStatement for a range of rounds.
+func ComputeRoundStatement(
+	ctx context.Context, genesis *Genesis, directory string, rounds RoundRange,
+) (*Statement, error) {
+	if rounds.FirstRound == 0 || rounds.FirstRound > rounds.LastRound || rounds.LastRound > math.MaxInt64 {
+		return nil, fmt.Errorf("the rounds are %d to %d, expected 1 <= first <= last < 2^63",
+			rounds.FirstRound, rounds.LastRound)
+	}
+	return computeStatement(ctx, genesis, directory, Statement{RoundRange: rounds})
+}
+
+func computeStatement(ctx context.Context, genesis *Genesis, directory string, empty Statement) (*Statement, error) {
 	builder := &statementBuilder{
-		statement: Statement{Period: period}, credits: map[string]*Credit{}, cases: map[caseKey]*caseCredit{},
+		statement: empty, credits: map[string]*Credit{}, cases: map[caseKey]*caseCredit{},
 		hasEvidence: map[uint64]bool{}, workstationTotals: map[string]*Totals{},
 	}
 	err := replayDirectory(ctx, genesis, directory, nil, func(replay *replay) error {
@@ -107,9 +132,19 @@ func (builder *statementBuilder) locatePeriod(replay *replay) (start, end int64)
 	builder.times.addResults(results[:witnessedCount])
 	builder.isEndSettled = builder.times.isSettled(builder.times.findFirstRound(period.To))
 	builder.times.addResults(results[witnessedCount:])
-	start = replay.findOpening(builder.times.findFirstRound(period.From))
-	end = replay.findOpening(builder.times.findFirstRound(period.To)+1) + 1
-	if period.To.IsZero() || !builder.isEndSettled || !replay.genesis.witnessed.isWitnessed(end) {
+	builder.firstRound = builder.times.findFirstRound(period.From)
+	builder.closingRound = builder.times.findFirstRound(period.To)
+	if rounds := builder.statement.RoundRange; rounds.LastRound > 0 {
+		builder.firstRound = rounds.FirstRound
+		builder.closingRound = rounds.LastRound + 1
+		builder.isEndSettled = true
+	} else if period.To.IsZero() {
+		builder.closingRound = math.MaxUint64
+		builder.isEndSettled = false
+	}
+	start = replay.findOpening(builder.firstRound)
+	end = replay.findOpening(builder.closingRound+1) + 1
+	if !builder.isEndSettled || !replay.genesis.witnessed.isWitnessed(end) {
 		return start, replay.head.Size
 	}
 	return start, min(end, replay.head.Size)
@@ -123,8 +158,10 @@ type statementBuilder struct {
 	hasEvidence       map[uint64]bool
 	workstationTotals map[string]*Totals
 	// pending holds the contributions of the round in progress.
-	pending      []*auditlog.Contribution
-	isPeriodOver bool
+	pending []*auditlog.Contribution
+	// The statement covers the rounds from firstRound to the one before closingRound.
+	firstRound, closingRound uint64
+	isPeriodOver             bool
 	// isEndSettled reports that no correction of the agreed time can move the first round after the period.
 	isEndSettled bool
 	times        roundTimes
@@ -138,10 +175,8 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 		if body.Round >= uint64(len(builder.times.byRound)) {
 			return // The segment was replaced after its verification, so visitEntries will find a wrong root.
 		}
-		period := builder.statement.Period
-		roundTime := builder.times.byRound[body.Round]
-		builder.isPeriodOver = !period.To.IsZero() && !roundTime.Before(period.To)
-		if !builder.isPeriodOver && !roundTime.Before(period.From) {
+		builder.isPeriodOver = body.Round >= builder.closingRound
+		if !builder.isPeriodOver && body.Round >= builder.firstRound {
 			builder.creditRound(body.Outcome)
 			builder.recordNormTest(body)
 		}
@@ -192,20 +227,29 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 // WriteCSV writes a header and one row for each hospital.
 func (statement *Statement) WriteCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
+	rangeHeader, rangeCells := statement.formatRange()
 	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,"+
-		"from,to,final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples,"+
+		rangeHeader+",final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples,"+
 		"skipped_contributions,skipped_samples,unverified_contributions,unverified_samples,"+
 		"guilty_verdicts,overdue_verdicts,unconfirmed_contributions,unconfirmed_samples")
 	for _, credit := range statement.Credits {
-		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%s,%t,%s,%d,%d,%d,%d,", formatTextCell(credit.Hospital),
+		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%t,%s,%d,%d,%d,%d,", formatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
-			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint,
+			rangeCells, statement.IsFinal, statement.Checkpoint,
 			credit.FailedContributions, credit.FailedSamples, credit.SampleQuota, credit.EnrolledSamples)
 		fmt.Fprintf(writer, "%d,%d,%d,%d,%d,%d,%d,%d\n", credit.SkippedContributions, credit.SkippedSamples,
 			credit.UnverifiedContributions, credit.UnverifiedSamples, credit.GuiltyVerdicts, credit.OverdueVerdicts,
 			credit.UnconfirmedContributions, credit.UnconfirmedSamples)
 	}
 	return writer.Flush()
+}
+
+// formatRange returns the two columns that state which rounds the statement covers.
+func (statement *Statement) formatRange() (header, cells string) {
+	if statement.LastRound > 0 {
+		return "first_round,last_round", fmt.Sprintf("%d,%d", statement.FirstRound, statement.LastRound)
+	}
+	return "from,to", formatTime(statement.From) + "," + formatTime(statement.To)
 }
 
 // formatTextCell keeps a spreadsheet from reading text as a formula or a number. Unlike encoding/csv it also quotes

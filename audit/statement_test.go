@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/csv"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -69,6 +70,30 @@ func TestFinalStatementIsIdenticalForLongerLog(t *testing.T) {
 	citation := strings.Join(strings.Split(citedLog.signCheckpoint(), "\n")[:3], " ")
 	if !strings.HasSuffix(expected, ","+citation+",0,0,200,200,0,0,0,0,0,0,0,0\n") {
 		t.Errorf("statement is\n%s\nexpected it to cite %s", expected, citation)
+	}
+}
+
+func TestRoundStatementEqualsThatOfThePeriodOfItsRounds(t *testing.T) {
+	log := newTestLog(newDatedGenesis()).publishRound(0, 1).publishRound(2).publishRound(1).publishRound(0).
+		publishRound(3)
+	directory := log.writeDirectory(t)
+	getTime := func(round uint64) time.Time { return testStartTime.Add(time.Duration(round) * time.Hour) }
+	for rounds, isFinal := range map[RoundRange]bool{
+		{1, 1}: true, {2, 3}: true, {1, 4}: true, {3, 5}: false, {5, 99}: false, {98, 99}: false,
+	} {
+		actual, err := ComputeRoundStatement(t.Context(), log.genesis, directory, rounds)
+		requireSuccess(t, err)
+		period := Period{getTime(rounds.FirstRound), getTime(rounds.LastRound + 1)}
+		expected, err := ComputeStatement(t.Context(), log.genesis, directory, period)
+		requireSuccess(t, err)
+		if !slices.Equal(actual.Workstations, expected.Workstations) || actual.IsFinal != isFinal ||
+			expected.IsFinal && actual.Checkpoint != expected.Checkpoint {
+			t.Errorf("rounds %v give %+v, expected %+v and final=%t", rounds, actual, expected, isFinal)
+		}
+	}
+	for _, rounds := range []RoundRange{{0, 0}, {0, 3}, {3, 2}, {1, math.MaxUint64}} {
+		_, err := ComputeRoundStatement(t.Context(), log.genesis, directory, rounds)
+		requireError(t, err, nil, "expected 1 <= first <= last")
 	}
 }
 

@@ -29,14 +29,15 @@ func (builder *statementBuilder) listWorkstationCredits(state *ledgerState) (cre
 // WriteWorkstationCSV writes a header and one row for each workstation.
 func (statement *Statement) WriteWorkstationCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
+	rangeHeader, rangeCells := statement.formatRange()
 	fmt.Fprintln(writer, "hospital,workstation,published_contributions,aborted_contributions,failed_contributions,"+
-		"published_samples,aborted_samples,failed_samples,from,to,final,checkpoint")
+		"published_samples,aborted_samples,failed_samples,"+rangeHeader+",final,checkpoint")
 	for _, credit := range statement.Workstations {
-		fmt.Fprintf(writer, "%s,%s,%d,%d,%d,%d,%d,%d,%s,%s,%t,%s\n",
+		fmt.Fprintf(writer, "%s,%s,%d,%d,%d,%d,%d,%d,%s,%t,%s\n",
 			formatTextCell(credit.Hospital), formatTextCell(credit.Workstation),
 			credit.PublishedContributions, credit.AbortedContributions, credit.FailedContributions,
 			credit.PublishedSamples, credit.AbortedSamples, credit.FailedSamples,
-			formatTime(statement.From), formatTime(statement.To), statement.IsFinal, statement.Checkpoint)
+			rangeCells, statement.IsFinal, statement.Checkpoint)
 	}
 	return writer.Flush()
 }

@@ -19,22 +19,26 @@ func newAuditStatementCommand() *cobra.Command {
 		Short: "Verify a copy of the log and print each hospital's or workstation's credit as CSV",
 		Long: `Verify a copy of the log and print each hospital's credit as CSV. A round belongs to the --month, or the
 period [--from, --to), that holds the agreed time of its result. A time is a date (2027-01-31) in --time-zone, or
-RFC 3339 (2027-01-31T12:00:00Z).`,
+RFC 3339 (2027-01-31T12:00:00Z). --rounds selects by number, as the dashboard does.`,
 		Example: "  fedledger audit statement --genesis genesis.json --month 2027-01 --time-zone Europe/Berlin log/",
 	}
 	var flags periodFlags
 	flags.registerFlags(command)
 	isByWorkstation := command.Flags().Bool("by-workstation", false, "print one row for each workstation")
+	isForExcel := command.Flags().Bool("excel", false,
+		"start with a UTF-8 byte order mark, without which Excel garbles accented names")
 	return configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
-		period, err := flags.parsePeriod()
+		if isJSON, _ := command.Flags().GetBool("json"); isJSON && *isForExcel {
+			return nil, errors.New("--excel excludes --json")
+		}
+		statement, err := flags.computeStatement(command, genesis, paths[0])
 		if err != nil {
 			return nil, err
 		}
-		statement, err := audit.ComputeStatement(command.Context(), genesis, paths[0], period)
-		if err != nil {
-			return nil, err
-		}
-		if !period.To.IsZero() && !statement.IsFinal {
+		if statement.LastRound > 0 && !statement.IsFinal {
+			command.PrintErrf("warning: the statement is not final until round %d has ended in this copy, witnessed "+
+				"under --witness-policy. It counts only the rounds that have ended\n", statement.LastRound+1)
+		} else if !statement.To.IsZero() && !statement.IsFinal {
 			command.PrintErrln("warning: the statement is not final until this copy has a round that ended after the " +
 				"period. After a gap of over 5 minutes between rounds, it also needs a round that is later by that " +
 				"gap, or by 7 days. Under --witness-policy, only witnessed rounds count")
@@ -45,7 +49,12 @@ RFC 3339 (2027-01-31T12:00:00Z).`,
 			statement.Workstations = nil
 		}
 		// The table's Flush reports a failed write.
-		return &report{statement, func(output io.Writer) { _ = writeCSV(output) }}, nil
+		return &report{statement, func(output io.Writer) {
+			if *isForExcel {
+				_, _ = io.WriteString(output, "\ufeff")
+			}
+			_ = writeCSV(output)
+		}}, nil
 	})
 }
 

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 	_ "time/tzdata" // Windows and minimal containers have no time zone database.
 
@@ -12,7 +14,7 @@ import (
 )
 
 // periodFlags holds the options that select the period of a statement.
-type periodFlags struct{ from, to, month, timeZone string }
+type periodFlags struct{ from, to, month, timeZone, rounds string }
 
 func (flags *periodFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&flags.from, "from", "", "start of the period, included")
@@ -20,6 +22,33 @@ func (flags *periodFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&flags.month, "month", "", "the period as a calendar month, such as 2027-01")
 	command.Flags().StringVar(&flags.timeZone, "time-zone", "UTC",
 		"IANA time zone of --month and of dates, such as Europe/Berlin")
+	command.Flags().StringVar(&flags.rounds, "rounds", "", "one round, or FIRST-LAST with both included, such as 1-144")
+	for _, name := range []string{"from", "to", "month"} {
+		command.MarkFlagsMutuallyExclusive("rounds", name)
+	}
+}
+
+func (flags *periodFlags) computeStatement(
+	command *cobra.Command, genesis *audit.Genesis, directory string,
+) (*audit.Statement, error) {
+	if !command.Flags().Changed("rounds") {
+		period, err := flags.parsePeriod()
+		if err != nil {
+			return nil, err
+		}
+		return audit.ComputeStatement(command.Context(), genesis, directory, period)
+	}
+	firstText, lastText, isRange := strings.Cut(flags.rounds, "-")
+	if !isRange {
+		lastText = firstText
+	}
+	first, firstErr := strconv.ParseUint(firstText, 10, 64)
+	last, lastErr := strconv.ParseUint(lastText, 10, 64)
+	if firstErr != nil || lastErr != nil {
+		return nil, fmt.Errorf("--rounds is %q, expected a round or FIRST-LAST, such as 1-144", flags.rounds)
+	}
+	rounds := audit.RoundRange{FirstRound: first, LastRound: last}
+	return audit.ComputeRoundStatement(command.Context(), genesis, directory, rounds)
 }
 
 func (flags *periodFlags) parsePeriod() (audit.Period, error) {
