@@ -2,11 +2,7 @@ package audit
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
-	"io/fs"
 	"iter"
-	"os"
 
 	"tavora.example/fedledger/internal/durable"
 )
@@ -22,14 +18,8 @@ type Copy struct {
 
 // WriteCopy writes content to directory, which must be empty or absent. It verifies nothing; see Verify.
 func WriteCopy(directory string, content Copy) error {
-	existing, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if len(existing) > 0 {
-		return fmt.Errorf("directory %s is not empty", directory)
-	}
-	if err := durable.CreateDirectory(directory, 0o755); err != nil {
+	err := durable.CreateOutputDirectory(directory, 0o755)
+	if err != nil {
 		return err
 	}
 	writer := &segmentWriter{directory: &logDirectory{path: directory}}

@@ -49,9 +49,13 @@ type logDirectory struct {
 // openDirectory takes a lock of lockMode, which close releases.
 func openDirectory(genesis *Genesis, path string, lockMode durable.LockMode) (*logDirectory, error) {
 	unlock, err := durable.LockDirectory(path, lockMode)
-	if errors.Is(err, durable.ErrLocked) {
+	switch {
+	case errors.Is(err, durable.ErrLocked):
 		return nil, fmt.Errorf("lock %s, which another audit command may be using: %w", path, err)
-	} else if err != nil {
+	case errors.Is(err, errors.ErrUnsupported):
+		// The file system has no locks. Verification detects what concurrent commands do to the copy.
+		unlock = func() {}
+	case err != nil:
 		return nil, err
 	}
 	directory := &logDirectory{path: path, unlock: unlock, genesis: genesis}

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/durable"
 )
 
 // checkRedundantFiles requires that each file that the replay has not read, but another program would take for a part
@@ -60,7 +61,7 @@ func (directory *logDirectory) listRedundantSegments() (files []entryFile, err e
 	for _, listed := range listing {
 		file, isSegment := parseSegmentName(listed.Name())
 		switch {
-		case listed.IsDir() || strings.HasPrefix(listed.Name(), "."):
+		case listed.IsDir() || durable.IsSystemName(listed.Name()):
 		case !isSegment && slices.Contains([]string{".jsonl", ".zst", gzipSuffix}, filepath.Ext(file.name)):
 			return nil, fmt.Errorf("%w: %s is not a segment of the log", ErrTampered, file.name)
 		case !isSegment:

@@ -44,7 +44,7 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 	flags.IntVar(&options.RoundCount, "rounds", 5, "number of training rounds")
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the dropouts and the order of the scans")
 	flags.StringVar(&options.Directory,
-		"directory", "", "create and keep the keys, data and logs in this new directory (default: a temporary one)")
+		"directory", "", "create and keep the keys, data and logs in this empty directory (default: a temporary one)")
 	flags.StringToStringVar(&options.Settings, "set", nil,
 		"`NAME=VALUE` changes a setting of the ledger, such as norm_limit=4; repeatable")
 	flags.BoolVar(&options.HasMaliciousWorkstation, "malicious", false,

@@ -13,18 +13,25 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // ReplaceFile atomically sets the content of path. mode applies if the file is new.
 func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
-	file, err := createPartialFile(path, "", mode)
+	previous, err := os.Lstat(path)
+	isReplaced := err == nil && previous.Mode().IsRegular()
+	// The umask only removes permissions, so the file is no more readable than the previous one if Chmod is refused.
+	creationMode := mode
+	if isReplaced {
+		creationMode &= previous.Mode().Perm() | 0o600
+	}
+	file, err := createPartialFile(path, "", creationMode)
 	if err != nil {
 		return err
 	}
 	defer file.discardFile()
-	previous, err := os.Lstat(path)
-	if err == nil && previous.Mode().IsRegular() {
-		err = errors.Join(file.Chmod(previous.Mode().Perm()), copyOwner(path, file.Chown))
+	if isReplaced {
+		err = errors.Join(ignoreRefusal(file.Chmod(previous.Mode().Perm())), ignoreRefusal(copyOwner(path, file.Chown)))
 		if err != nil {
 			return err
 		}
@@ -38,13 +45,24 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	return file.commitFile()
 }
 
-// WriteOutputFile is ReplaceFile for a path that a user gave. It writes through a symbolic link, device or pipe, such
-// as /dev/stdout, without a sync.
-func WriteOutputFile(path string, content []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return os.WriteFile(path, content, 0o644)
+// ignoreRefusal drops the errors with which a file system, such as a network share, refuses a kind of operation.
+func ignoreRefusal(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
+		return nil
 	}
-	return ReplaceFile(path, content, 0o644)
+	return err
+}
+
+// WriteOutputFile is ReplaceFile for a path that a user gave. It writes in place and without a sync through a symbolic
+// link, device or pipe, such as /dev/stdout, and to a file that is a mount point or in a read-only directory.
+func WriteOutputFile(path string, content []byte) error {
+	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+		err = ReplaceFile(path, content, 0o644)
+		if !errors.Is(err, syscall.EBUSY) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return os.WriteFile(path, content, 0o644)
 }
 
 // CreateFile atomically creates path, and deletes what a killed call for path has left. The error wraps fs.ErrExist if

@@ -4,6 +4,7 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
@@ -27,13 +28,14 @@ func renameFile(oldPath, newPath string) error { return os.Rename(oldPath, newPa
 // restrictAccess does nothing, because the mode applies from the creation.
 func restrictAccess(string, fs.FileMode) error { return nil }
 
-// SyncDirectory makes the creations, renames and removals in directory durable.
+// SyncDirectory makes the creations, renames and removals in directory durable. It does nothing if the directory admits
+// no reading, or if its file system has no such operation, as one whose server commits each change.
 func SyncDirectory(directory string) error {
 	handle, err := os.Open(directory)
 	if err != nil {
-		return err
+		return ignoreRefusal(err)
 	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return errors.Join(ignoreRefusal(handle.Sync()), handle.Close())
 }
 
 // LockDirectory takes an advisory lock on directory without waiting. It lasts until unlock or the end of the process.
@@ -67,6 +69,9 @@ func lockHandle(handle *os.File, mode LockMode) (unlock func(), err error) {
 	err = syscall.Flock(int(handle.Fd()), operation|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		err = ErrLocked
+	} else if errors.Is(err, syscall.ENOLCK) || errors.Is(err, syscall.EBADF) {
+		// NFS gives these without its lock service, and for an exclusive lock on a descriptor for reading.
+		err = fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, handle.Close())

@@ -14,6 +14,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -30,7 +31,7 @@ type Options struct {
 	ValidatorCount, MemberCount, WorkstationCount, RoundCount int
 	// Seed selects the dropouts and the order of the scans. Keys and masks are always random.
 	Seed uint64
-	// Directory, which must not exist, receives the keys and data and is kept. The default is a temporary one.
+	// Directory, which must hold no files, receives the keys and data and is kept. The default is a temporary one.
 	Directory string
 	// ExecutablePath is the fedledger binary that runs the validators.
 	ExecutablePath string
@@ -102,7 +103,7 @@ func runConsortium(
 ) (err error) {
 	layout := localcluster.Layout{Directory: options.Directory}
 	if options.Directory != "" {
-		err = os.Mkdir(options.Directory, 0o700)
+		err = durable.CreateOutputDirectory(options.Directory, 0o700)
 	} else if layout.Directory, err = os.MkdirTemp("", "fedledger-demo-"); err == nil {
 		defer func() { _ = os.RemoveAll(layout.Directory) }()
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"path/filepath"
 
 	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/auditlog"
@@ -45,18 +44,17 @@ func ExportLog(ctx context.Context, directory, outputDirectory string) (*LogExpo
 	return export, nil
 }
 
-// ExportBackupLog is ExportLog for a backup. It temporarily extracts the records beside outputDirectory.
+// ExportBackupLog is ExportLog for a backup. It temporarily extracts the records in outputDirectory.
 func ExportBackupLog(ctx context.Context, backupPath, outputDirectory string) (*LogExport, error) {
 	archive, err := openBackup(backupPath)
 	if err != nil {
 		return nil, err
 	}
 	defer archive.close()
-	parentDirectory := filepath.Join(outputDirectory, "..")
-	if err := durable.CreateDirectory(parentDirectory, 0o755); err != nil {
+	if err := durable.CreateOutputDirectory(outputDirectory, 0o755); err != nil {
 		return nil, err
 	}
-	view, closeView, err := archive.openView(parentDirectory)
+	view, closeView, err := archive.openView(outputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", backupPath, err)
 	}

@@ -23,6 +23,11 @@ func TestVersion1LogIsExportedFromDataAndFromABackup(t *testing.T) {
 			exportLog = ExportBackupLog
 		}
 		outputDirectory := filepath.Join(t.TempDir(), "new", "log")
+		if source == version1DataBackup {
+			// The root of a disk that a file manager has opened.
+			requireNoError(t, errors.Join(os.MkdirAll(filepath.Join(outputDirectory, "lost+found", "#12"), 0o700),
+				os.WriteFile(filepath.Join(outputDirectory, ".DS_Store"), nil, 0o600)))
+		}
 		export, err := exportLog(t.Context(), source, outputDirectory)
 		requireNoError(t, err)
 		report, err := audit.Verify(t.Context(), genesis, outputDirectory)
@@ -32,8 +37,9 @@ func TestVersion1LogIsExportedFromDataAndFromABackup(t *testing.T) {
 		}
 		_, err = exportLog(t.Context(), source, outputDirectory)
 		requireError(t, err, "is not empty")
-		if siblings, _ := os.ReadDir(filepath.Dir(outputDirectory)); len(siblings) != 1 {
-			t.Errorf("%s leaves %v, expected only the output directory", source, siblings)
+		siblings, _ := os.ReadDir(filepath.Dir(outputDirectory))
+		if extracted, _ := filepath.Glob(outputDirectory + "/.fedledger-*"); len(siblings) != 1 || extracted != nil {
+			t.Errorf("%s leaves %v and %v, expected only the output directory", source, siblings, extracted)
 		}
 	}
 	_, err = ExportBackupLog(t.Context(), version1DefaultBackup, t.TempDir())

@@ -162,7 +162,7 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 // The validator's record of its last release prevents that too, unless the directory is itself from an older snapshot.
 func deleteShareKeysAfterLoss(directory, dataDirectory string, isDataRestored bool) error {
 	if !isDataRestored {
-		hasOwnData, err := containsFiles(dataDirectory)
+		hasOwnData, err := durable.ContainsFiles(dataDirectory)
 		if err != nil || hasOwnData || config.IsFirstStartAllowed(directory) {
 			return err
 		}
@@ -244,7 +244,7 @@ func planRestore(archive *backupArchive, directory string) (map[string]string, s
 			return nil, "", err
 		}
 	}
-	hasExistingData, err := containsFiles(dataDirectory)
+	hasExistingData, err := durable.ContainsFiles(dataDirectory)
 	if err != nil {
 		return nil, "", err
 	}
@@ -264,26 +264,6 @@ func planRestore(archive *backupArchive, directory string) (map[string]string, s
 		paths[file.Name] = filepath.Join(dataDirectory, name)
 	}
 	return paths, dataDirectory, nil
-}
-
-// containsFiles ignores empty subdirectories and lost+found, which a newly mounted file system has.
-func containsFiles(directory string) (bool, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			return true, nil
-		}
-		if entry.Name() == "lost+found" {
-			continue
-		}
-		if hasFiles, err := containsFiles(filepath.Join(directory, entry.Name())); hasFiles || err != nil {
-			return hasFiles, err
-		}
-	}
-	return false, nil
 }
 
 func copyFromArchive(destination io.Writer, archive *zip.Reader, name string) error {
