@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/invitation"
 	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -52,7 +53,7 @@ It never replaces the key of an enrolled workstation.`,
 		host, _, _ := net.SplitHostPort(hospital.Address)
 		_, port, _ := net.SplitHostPort(listener.Addr().String())
 		dialedAddress := cmp.Or(*address, net.JoinHostPort(host, port))
-		if err := membership.ValidateAddress(dialedAddress); err != nil {
+		if err := config.CheckDialedAddress(dialedAddress); err != nil {
 			return nil, fmt.Errorf("--address: %w", err)
 		}
 		created, err := server.CreateInvitation(dialedAddress)

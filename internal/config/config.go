@@ -164,7 +164,7 @@ func Load(directory string) (Config, error) {
 // checkDurationUnits refuses a TOML integer as a duration, which the decoder reads as nanoseconds.
 func checkDurationUnits(content []byte) error {
 	var values map[string]any
-	if err := DecodeFile(FileName, content, &values); err != nil {
+	if err := decodeContent(FileName, content, &values); err != nil {
 		return err
 	}
 	for key, value := range values {
@@ -183,9 +183,21 @@ func LoadDataDirectory(directory string) (string, error) {
 	return ResolvePath(directory, config.DataDirectory), err
 }
 
-// DecodeFile parses the TOML content of path into destination. It accepts a byte order mark, refuses unknown keys,
-// and names path and the line in its errors.
+// DecodeFile parses the TOML content of path into destination. It accepts a byte order mark, refuses unknown keys
+// and a file without any, and names path and the line in its errors.
 func DecodeFile(path string, content []byte, destination any) error {
+	var values map[string]any
+	if err := decodeContent(path, content, &values); err != nil {
+		return err
+	}
+	if len(values) == 0 {
+		return fmt.Errorf("%s sets no key, as after a failed copy; restore it, or write 'version = %d' for the defaults",
+			path, Version)
+	}
+	return decodeContent(path, content, destination)
+}
+
+func decodeContent(path string, content []byte, destination any) error {
 	err := toml.NewDecoder(textfile.NewReader(bytes.NewReader(content))).DisallowUnknownFields().Decode(destination)
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()

@@ -87,3 +87,11 @@ func TestLoadRefusesADurationWithoutAUnit(t *testing.T) {
 		}
 	}
 }
+
+func TestFileWithoutKeysIsRefused(t *testing.T) {
+	for _, content := range []string{"", "\r\n", "\ufeff", "# Format version of this file.\n"} {
+		if _, err := loadContent(t, content); err == nil || !strings.Contains(err.Error(), "sets no key") {
+			t.Errorf("%q gives error %v, expected a refusal", content, err)
+		}
+	}
+}

@@ -62,6 +62,11 @@ func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error
 	if err := cmp.Or(terms.Settings.Privacy.CheckIsChoice(), draft.Validate()); err != nil {
 		return nil, err
 	}
+	for _, hospital := range members.Hospitals {
+		if err := config.CheckHospitalAddresses(hospital, members.Hospitals); err != nil {
+			return nil, err
+		}
+	}
 	if err := members.CheckQuotaLimit(nil); err != nil {
 		return nil, err
 	}

@@ -152,6 +152,9 @@ func (client *Client) SubmitAction(
 	if err := action.Validate(); err != nil {
 		return nil, err
 	}
+	if err := client.checkAddresses(ctx, action); err != nil {
+		return nil, err
+	}
 	if client.OnActionLimit != nil {
 		overview, err := client.GetOverview(ctx)
 		if err != nil {
