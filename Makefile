@@ -4,6 +4,12 @@
 export GOEXPERIMENT := simd$(GOEXPERIMENT:%=,%)
 export CGO_ENABLED := 0
 
+# The first patch releases without a published vulnerability. GOTOOLCHAIN=local builds with the installed one.
+GO_TOOLCHAINS ?= go1.26.12 go1.27.5
+ifndef GOTOOLCHAIN
+export GOTOOLCHAIN := $(shell tools/select-toolchain.sh $(GO_TOOLCHAINS))
+endif
+
 # Property tests draw the same cases in each run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
 
@@ -14,6 +20,8 @@ TEST_TIMEOUT ?= 30m
 MUTATION_JOBS ?= $(shell echo $$(( $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 3 + 2 )))
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+GOVULNCHECK_VERSION := v1.10.0
+VULNERABILITY_DATABASE ?= https://vuln.go.dev
 # The stock witness of cmd/fedledger's TestWitness*, which finds it by this variable.
 TORCHWOOD_VERSION := v0.6.1
 export LITEWITNESS := $(CURDIR)/.tools/torchwood-$(TORCHWOOD_VERSION)/litewitness
@@ -21,7 +29,6 @@ export LITEWITNESS := $(CURDIR)/.tools/torchwood-$(TORCHWOOD_VERSION)/litewitnes
 WITHOUT_SIMD := GOEXPERIMENT=nosimd
 # The packages whose files depend on the experiment.
 KERNEL_PACKAGES = $(sort $(dir $(shell grep -rl --include='*.go' '^//go:build.*goexperiment.simd' ./internal)))
-GO_TOOLCHAINS ?= go1.26.8 go1.27.3
 # The state machine with its dependencies, which include the kernels, and the packages that check its results.
 TOOLCHAIN_PACKAGES = $(shell go list -deps ./internal/round | grep "^$$(go list -m)/") \
 	./internal/testing/replay ./internal/testing/golden ./internal/testing/architecture ./audit
@@ -39,7 +46,7 @@ RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build run-tools simulator demo test test-go witness-tools test-quick test-mutations test-toolchains test-upgrade
-.PHONY: golden record-ledger lint lint-go cross race race-virtual-time race-real-time fuzz install dist clean
+.PHONY: golden record-ledger lint lint-go vulnerabilities cross race race-virtual-time race-real-time fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -117,6 +124,13 @@ lint-go: $(GOLANGCI_LINT) ## Lint the Go code with and without GOEXPERIMENT=simd
 
 $(GOLANGCI_LINT):
 	$(WITHOUT_SIMD) GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+# It scans the source, because it misses Go's own vulnerabilities in a binary whose version names an experiment.
+vulnerabilities: ## Scan for published vulnerabilities, if VULNERABILITY_DATABASE is reachable
+	@if curl --fail --silent --max-time 20 --output /dev/null $(VULNERABILITY_DATABASE)/index/db.json; then \
+		$(WITHOUT_SIMD) go run golang.org/x/vuln/cmd/govulncheck@$(GOVULNCHECK_VERSION) \
+			-db $(VULNERABILITY_DATABASE) ./cmd/fedledger ./workstation ./audit; \
+	else echo "Skipped govulncheck: $(VULNERABILITY_DATABASE) is unreachable."; fi
 
 witness-tools:
 	test -x "$(LITEWITNESS)" || $(WITHOUT_SIMD) GOBIN="$$(dirname "$(LITEWITNESS)")" go install \

@@ -4,6 +4,9 @@ package main
 import (
 	"os"
 
+	// These roots apply only on a system without any, such as the container, where witnesses and proxies need them.
+	_ "golang.org/x/crypto/x509roots/fallback"
+
 	"tavora.example/fedledger/internal/cli"
 )
 

@@ -20,7 +20,7 @@ witness_options=(--witness-policy policy.txt --witnessed regulator-log/witnessed
 
 start_witness
 cat > policy.txt << END
-witness regulator $(sed -n -E 's/.*vkey="?([^" ]*).*/\1/p' witness.log) http://$witness_address
+witness regulator $(sed -n -E 's/.*vkeys?="?([^" ]*).*/\1/p' witness.log) http://$witness_address
 quorum regulator
 END
 sync_log regulator-log

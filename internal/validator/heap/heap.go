@@ -34,10 +34,13 @@ var (
 	limitMutex sync.Mutex
 )
 
-// getAvailableBytes returns the least of the machine's memory, the control group's limit and RLIMIT_DATA.
+// getAvailableBytes returns the least of the machine's memory, the control group's limits and RLIMIT_DATA.
 var getAvailableBytes = sync.OnceValue(func() int64 {
 	availableBytes := uint64(math.MaxInt64)
-	for _, readLimit := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem, readDataLimit} {
+	for _, readLimit := range []memlimit.Provider{
+		memlimit.FromCgroup, memlimit.FromSystem, readDataLimit,
+		func() (uint64, error) { return readThrottleLimit(os.DirFS("/")) },
+	} {
 		// An error means that the system has no such limit.
 		limitBytes, err := readLimit()
 		if err == nil {
