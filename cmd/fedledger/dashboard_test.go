@@ -144,8 +144,13 @@ func (cluster *dashboardCluster) requireCreditOfStatement() {
 	_, err = audit.Sync(cluster.ctx, genesis, directory,
 		audit.SyncOptions{KeyDirectory: cluster.layout.GetAuditorDirectory()})
 	requireNoError(t, err)
-	statement, err := audit.ComputeStatement(cluster.ctx, genesis, directory, audit.Period{})
+	var rounds audit.RoundRange
+	command := browser.Evaluate[string](cluster.ctx, t, `document.querySelector("#credit-period code").textContent`)
+	_, err = fmt.Sscanf(command, "fedledger audit statement --rounds %d-%d", &rounds.FirstRound, &rounds.LastRound)
 	requireNoError(t, err)
+	statement, err := audit.ComputeRoundStatement(cluster.ctx, genesis, directory, rounds)
+	requireNoError(t, err)
+	cluster.waitForText("#own-samples", fmt.Sprint(statement.Credits[0].PublishedSamples, " samples in published"))
 	maxSampleCount := statement.Credits[4].PublishedSamples
 	for index, credit := range statement.Credits {
 		row := fmt.Sprintf("#credits li:nth-child(%d)", index+1)
@@ -192,6 +197,7 @@ func (cluster *dashboardCluster) requirePageOfStandby() {
 	cluster.openPage(cluster.addresses[1])
 	cluster.waitForText("#rounds", "published")
 	cluster.waitForText("#own-credit", "possible credits")
+	cluster.waitForText("#own-samples", "16 samples in published rounds")
 	text := browser.Evaluate[string](cluster.ctx, cluster.t, "document.body.innerText")
 	for _, unknown := range []string{"Credit per hospital", "verdict", "leader", "steal", "No standby", "sent shares"} {
 		if strings.Contains(text, unknown) {

@@ -1,6 +1,7 @@
 package light_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +22,17 @@ func TestRoundThatEndsForAChangeIsIdleAtALightGateway(t *testing.T) {
 	fixture.ApproveChange(governance.Change{Kind: governance.PauseTraining})
 	if actual := fixture.waitForEndedRounds(1)[0]; !actual.IsIdle {
 		t.Errorf("round 1 is %+v, expected an idle round", actual)
+	}
+}
+
+func TestLightGatewayLearnsOnlyItsOwnSamples(t *testing.T) {
+	fixture := newFixture(t).startMember()
+	result := fixture.RunRound(fixture.Workstations...)
+	actual := fixture.waitForEndedRounds(1)[0]
+	hospitalCount := uint64(len(fixture.Workstations) / hospitalSize)
+	expected := map[string]uint64{fixture.member.Core.GetStatus().Hospital: result.SampleCount / hospitalCount}
+	if actual.Outcome != result.Outcome || !maps.Equal(actual.SampleCounts, expected) {
+		t.Errorf("round 1 is %+v, expected the outcome %q and the samples %v", actual, result.Outcome, expected)
 	}
 }
 

@@ -37,6 +37,10 @@ type Participation struct {
 	States []WorkstationState
 	// StandbyCreditCounts counts, by the name of its hospital, the workstations that a standby gateway got credited.
 	StandbyCreditCounts map[string]int
+	// Outcome and SampleCounts, which holds each hospital's credited samples, are empty until the round ends, and in
+	// records of protocols 1 to 4.
+	Outcome      string            `cbor:",omitempty"`
+	SampleCounts map[string]uint64 `cbor:",omitempty"`
 }
 
 // GetState returns the state of workstation, which may have been enrolled after the round.
@@ -83,10 +87,20 @@ func NewParticipation(state *round.State) Participation {
 		}
 	}
 	hasEndedForChange := state.Result != nil && round.HasEndedForChange(state.Result.AbortReason)
-	return Participation{
+	participation := Participation{
 		Round: state.Domain.Round, IsIdle: members.IsPaused || hasEndedForChange, States: states,
 		StandbyCreditCounts: countStandbyCredits(state),
 	}
+	if state.Result != nil {
+		participation.Outcome = state.Result.Outcome
+		participation.SampleCounts = map[string]uint64{}
+		for id, checkIn := range state.CheckIns {
+			if states[id] == StateCredited {
+				participation.SampleCounts[members.Workstations[id].Hospital] += uint64(checkIn.SampleCount)
+			}
+		}
+	}
+	return participation
 }
 
 func countStandbyCredits(state *round.State) map[string]int {

@@ -40,7 +40,7 @@ func TestDashboardInBrowser(t *testing.T) {
 		"#unhealthy-peers":         "Disconnected: " + markupName + ". Lagging: hospital-7.",
 		"#time-plot":               "Round 2: check_in 1 min 0 s, submit 8 min 50 s, recovery 10.0 s",
 		"#dropout-plot":            "Round 1: published, 57 of 60 dropped out",
-		"#credit-period":           "rounds 1 to 2, closed 2030-01-01 00:09 to 2030-01-01 00:19 UTC",
+		"#credit-period":           "Samples in rounds 1 to 2, as in fedledger audit statement --rounds 1-2",
 		"#credits li:nth-child(2)": markupName + "1,250 + 1,250",
 	} {
 		browser.WaitForText(ctx, t, selector, expected)

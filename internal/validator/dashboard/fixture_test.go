@@ -59,6 +59,8 @@ type testLedger struct {
 	memberGateways   []protocol.PeerHealth
 	// models ends with that of the next round to open. Every result has the zero digest.
 	models []protocol.RetainedModel
+	// adjustInspection may be nil.
+	adjustInspection func(*node.Inspection)
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
@@ -108,7 +110,7 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	checkpoint := auditlog.Head{
 		Epoch: 1, Size: ledger.frontier.Size, Root: ledger.frontier.GetRoot(),
 	}.FormatCheckpoint(&identity.Committee{}, nil)
-	visit(&node.Inspection{
+	inspection := &node.Inspection{
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
 		NormLimit: 0.5, GuiltyHospitals: ledger.guiltyHospitals, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
@@ -118,7 +120,11 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 			States: slices.Repeat([]statistics.WorkstationState{statistics.StateAbsent},
 				len(ledger.members.Workstations)),
 		},
-	})
+	}
+	if ledger.adjustInspection != nil {
+		ledger.adjustInspection(inspection)
+	}
+	visit(inspection)
 }
 
 func (ledger *testLedger) appendEntries(entries ...any) {
@@ -162,12 +168,16 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 	for index := range states {
 		states[index] = cmp.Or(ledger.uncreditedStates[index], statistics.StateOnRoster)
 	}
-	ledger.endedRounds = append(ledger.endedRounds,
-		statistics.Participation{Round: round.Round, IsIdle: ledger.members.IsPaused, States: states})
+	sampleCounts := map[string]uint64{}
+	ledger.endedRounds = append(ledger.endedRounds, statistics.Participation{
+		Round: round.Round, IsIdle: ledger.members.IsPaused, States: states, Outcome: outcome,
+		SampleCounts: sampleCounts,
+	})
 	var entries []any
 	for _, index := range indexes {
 		states[index] = statistics.StateCredited
 		workstation := ledger.members.Workstations[index]
+		sampleCounts[workstation.Hospital] += 1250
 		entries = append(entries, auditlog.Contribution{
 			Header:      ledger.newHeader(auditlog.TypeContribution),
 			Workstation: workstation.Name,

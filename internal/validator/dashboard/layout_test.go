@@ -58,6 +58,12 @@ func TestLargeConsortiumInBrowser(t *testing.T) {
 		if len(overflowing) > 0 {
 			t.Errorf("at %d pixels, %q scroll horizontally", widthPixels, overflowing)
 		}
+		smallTargets := browser.Evaluate[[]string](ctx, t, `[...document.querySelectorAll("a, button, input")]
+			.filter((element) => element.checkVisibility() && Math.min(element.offsetWidth, element.offsetHeight) < 44)
+			.map((element) => element.id || element.textContent)`)
+		if widthPixels <= 768 && len(smallTargets) > 0 {
+			t.Errorf("at %d pixels, %q are smaller than 44 x 44", widthPixels, smallTargets[:min(5, len(smallTargets))])
+		}
 	}
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Click(chromedp.CSS("nav a:last-child")), chromedp.KeyEvent("M599")))
 	browser.WaitForTexts(ctx, t, map[string]string{
@@ -65,6 +71,8 @@ func TestLargeConsortiumInBrowser(t *testing.T) {
 		"#members":                               "539 of 540 member gateways are connected",
 		"#committee-size":                        "of 60 connected",
 	})
+	requireSuccess(t, chromedp.Do(ctx, chromedp.KeyEvent("<x>")))
+	browser.WaitForText(ctx, t, "#no-credits", `No hospital's name contains "M599<x>".`)
 }
 
 func countTabsToReceiptField(ctx context.Context, t *testing.T) (count int) {

@@ -23,6 +23,9 @@ type ownHospital struct {
 	RoundCount int    `json:"round_count"`
 	// CountsByState counts each workstation once in each of those rounds.
 	CountsByState map[string]int `json:"counts"`
+	// Credit has only the samples, of CreditFirstRound to LastRound. That round is 0 if none is known.
+	Credit           hospitalCredit `json:"credit"`
+	CreditFirstRound uint64         `json:"credit_first_round"`
 	// Workstations has those that lose the most first, and no revoked ones.
 	Workstations []ownWorkstation `json:"workstations"`
 	// Proposals holds the open ones that lack both a quorum and this hospital's approval.
@@ -37,7 +40,7 @@ type ownWorkstation struct {
 	// LastLostRound and LastLostState describe its latest round without credit.
 	LastLostRound uint64 `json:"last_lost_round,omitempty"`
 	LastLostState string `json:"last_lost_state,omitempty"`
-	// CurrentState is empty while training is paused.
+	// CurrentState is empty while training is paused, and before a light gateway knows a round.
 	CurrentState string `json:"current_state"`
 	// Report is the agent's latest one, unless that is about an idle round or an earlier interruption.
 	Report protocol.FailureReport `json:"report,omitzero"`
@@ -70,6 +73,13 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 	if ended := inspection.EndedRounds; len(ended) > 0 {
 		own.FirstRound = ended[0].Round
 		own.LastRound = ended[len(ended)-1].Round
+	}
+	for _, ended := range slices.Backward(inspection.EndedRounds) {
+		if ended.Outcome == "" {
+			break
+		}
+		own.CreditFirstRound = ended.Round
+		own.Credit.addRound(ended.Outcome, roundCredit{sampleCount: ended.SampleCounts[name]})
 	}
 	for id, workstation := range members.Workstations {
 		// A revoked workstation leaves the list, but what it has earned or lost stays in the counts.

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"tavora.example/fedledger/internal/protocol"
@@ -14,12 +15,18 @@ const MinAvailableBytes = 1 << 30
 
 func (notices *noticeList) addReadiness(observed *observation) {
 	status := observed.Status
+	isOtherConnected := func(peer protocol.PeerHealth) bool {
+		return peer.IsConnected && (status.IsLightGateway || peer.Hospital != status.Hospital)
+	}
 	switch err := CheckReadiness(status); {
 	case err == nil:
 	case status.Conflict != "":
 		notices.addNotice(severityCritical, "Halted", "%v.", err)
 	case status.Hospital == "":
 		notices.addNotice(severityCritical, "Not a member", "%v.", err)
+	case !slices.ContainsFunc(status.Peers, isOtherConnected):
+		notices.addNotice(severityCritical, "Not connected",
+			"%v. Either this machine is cut off, or the ledger is stalled. Run 'fedledger doctor'.", err)
 	case countConnected(status) < status.Quorum:
 		notices.addNotice(severityCritical, "Ledger stalled",
 			"%v. Nothing is finalized, unless the others still reach each other. Run 'fedledger doctor'.", err)

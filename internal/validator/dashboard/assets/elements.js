@@ -36,6 +36,18 @@ export const createTag = (className, label) => createElement("span", { className
 export const createFigure = (value, caption) =>
   [createElement("strong", {}, value), " ", createElement("span", { className: "muted" }, caption)];
 
+/** Returns the command with which an auditor gets the credit of the rounds from first to last. */
+export const createStatementCommand = (first, last) =>
+  createElement("code", {}, "fedledger audit statement ", createElement("span", { className: "nowrap" }, `--rounds ${first}-${last}`));
+
+/** Returns noneText if all ended rounds are known. A light gateway knows those since its start, and a log can have a gap. */
+export function describeNoResult({ status, results }, noneText) {
+  const firstKnownRound = results[0]?.round ?? status.round;
+  if (firstKnownRound === 1) return noneText;
+  if (results.length > 0) return `${noneText.replace(" yet", "")} since round ${firstKnownRound}`;
+  return firstKnownRound === 0 ? "No result is known yet" : `Results before round ${firstKnownRound} are not known here`;
+}
+
 /** Returns the whole name of hospital, with a tag if it is the own one or suspended. */
 export function createHospitalName(hospital, { status, suspended_hospitals: suspendedHospitals }) {
   return createElement("span", { className: "name" }, createElement("bdi", {}, hospital),

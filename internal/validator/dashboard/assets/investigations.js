@@ -1,6 +1,6 @@
 // Renders the norms of the aggregates and the findings of investigations from the body of api/state.
 
-import { createElement, formatCount, setContent } from "./elements.js";
+import { createElement, describeNoResult, formatCount, setContent } from "./elements.js";
 import { drawPlot } from "./plot.js";
 
 // Garbage is thousands of times the budget, and would flatten all other bars.
@@ -10,7 +10,7 @@ export function renderNorms({ status, results, norm_limit: normLimit }) {
   const skippedCount = results.filter((result) => result.skipped).length;
   setContent("norm-note", `update limit ${Number(normLimit.toPrecision(3)) || "from the model"} · ${skippedCount} of the last ${results.length} rounds skipped`);
   drawPlot("norm-plot", {
-    lastRound: status.round - 1, unit: "%", minMaximum: 1, emptyText: "No published round yet",
+    lastRound: status.round - 1, unit: "%", minMaximum: 1, emptyText: describeNoResult({ status, results }, "No published round yet"),
     bars: results.filter((result) => result.norm_budget > 0).map((result) => {
       const percent = 100 * result.aggregate_norm / result.norm_budget;
       const effect = result.skipped ? "skipped" : percent > 100 ? "scaled" : "applied";

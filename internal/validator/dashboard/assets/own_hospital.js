@@ -1,12 +1,12 @@
 // Renders the credit that this hospital loses, what endangers it, and the proposals that await its approval.
 
-import { createElement, createFigure, createTag, formatCount, formatTime, getElement, setContent, setTable } from "./elements.js";
+import { createElement, createFigure, createStatementCommand, createTag, formatCount, formatTime, getElement, setContent, setTable } from "./elements.js";
 import { describePeriod, lossLabels } from "./rounds.js";
 
 // The arguments of createTag for each state in the round in progress.
 const progressTags = {
   credited: ["done", "credited"], dropout: ["info", "checked in"], no_roster: ["info", "checked in"],
-  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], paused: ["idle", "paused"],
+  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], paused: ["idle", "paused"], "": ["idle", "unknown"],
 };
 
 function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }, isStandby) {
@@ -24,7 +24,15 @@ function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: roun
   return lines;
 }
 
+function renderOwnSamples({ credit, credit_first_round: firstRound, last_round: lastRound }) {
+  const unpublished = ["aborted", "failed"].filter((outcome) => credit[`${outcome}_samples`] > 0)
+    .map((outcome) => ` · ${formatCount(credit[`${outcome}_samples`])} in ${outcome} rounds`);
+  setContent("own-samples", ...(firstRound ? createFigure(formatCount(credit.published_samples), `samples in published rounds${unpublished.join("")}`) : []));
+  setContent("own-statement", ...(firstRound ? ["As in ", createStatementCommand(firstRound, lastRound)] : []));
+}
+
 export function renderOwnHospital({ own, status, paused: isPaused }) {
+  renderOwnSamples(own);
   const { credited: creditedCount = 0, ...lostCounts } = own.counts;
   const totalCount = Object.values(own.counts).reduce((sum, count) => sum + count, 0);
   const losses = Object.entries(lostCounts).map(([state, count]) => `${formatCount(count)} ${lossLabels[state]}`);

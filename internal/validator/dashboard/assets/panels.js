@@ -1,6 +1,9 @@
 // Each function renders one panel from the body of api/state.
 
-import { createBar, createElement, createHospitalName, createTag, formatCount, formatDuration, formatTime, getElement, setContent } from "./elements.js";
+import {
+  createBar, createElement, createHospitalName, createStatementCommand, createTag, describeNoResult, formatCount,
+  formatDuration, getElement, setContent,
+} from "./elements.js";
 import { drawPlot } from "./plot.js";
 import { createRoundButton, getOutcome } from "./rounds.js";
 
@@ -59,7 +62,7 @@ export function renderRound({ status, deadline, paused, results }) {
   const last = results.at(-1);
   setContent("last-result", last
     ? `Round ${last.round} ${getOutcome(last)}: ${formatCount(last.contribution_count)} credited, ${formatCount(last.dropout_count)} dropped out.`
-    : "No ended round is in this validator's log yet.");
+    : `${describeNoResult({ status, results }, "No ended round yet")}.`);
   const unpublished = results.filter((result) => result.abort_reason && !result.idle);
   setContent("last-abort", ...(unpublished.length === 0 ? [] : [
     `${unpublished.length} of the last ${results.length} rounds aborted or failed, most recently round `,
@@ -88,14 +91,14 @@ export function renderValidators({ status, members, tolerable_failure_count: tol
 export function renderPlots({ status, timings, results }) {
   const lastRound = status.round - 1;
   drawPlot("time-plot", {
-    lastRound, unit: " s", minMaximum: 0.1, emptyText: "No whole round since this validator started",
+    lastRound, unit: " s", minMaximum: 0.1, emptyText: "No whole round since this process started",
     bars: timings.map((timing) => {
       const segments = ["check_in", "submit", "recovery"].map((phase) => [phase, timing[`${phase}_s`]]);
       return { round: timing.round, segments, description: segments.map(([phase, seconds]) => `${phase} ${formatDuration(seconds)}`).join(", ") };
     }),
   });
   drawPlot("dropout-plot", {
-    lastRound, unit: "", minMaximum: 4, emptyText: "No ended round yet",
+    lastRound, unit: "", minMaximum: 4, emptyText: describeNoResult({ status, results }, "No ended round yet"),
     bars: results.filter((result) => !result.idle).map((result) => ({
       round: result.round, segments: [[result.outcome, result.dropout_count]],
       description: `${result.outcome}, ${result.dropout_count} of ${result.dropout_count + result.contribution_count} dropped out`,
@@ -103,19 +106,24 @@ export function renderPlots({ status, timings, results }) {
   });
 }
 
+/** Removes the case and the accents, which a search ignores. */
+const foldText = (text) => text.toLowerCase().normalize("NFD").replace(/\p{Diacritic}/gu, "");
+
 export function renderCredits(pageState) {
   const { status, members, results, credits } = pageState;
   const peersByName = new Map([...status.peers, ...members].map((peer) => [peer.hospital, peer]));
-  const filter = getElement("credit-filter").value.trim().toLowerCase();
+  const filter = getElement("credit-filter").value.trim();
+  const matches = credits.filter((credit) => foldText(credit.hospital).includes(foldText(filter)));
+  setContent("no-credits", matches.length === 0 ? `No hospital's name contains "${filter}".` : "");
   const [first, last] = [results[0], results.at(-1)];
-  setContent("credit-period", first
-    ? `Samples in rounds ${first.round} to ${last.round}, closed ${formatTime(first.time)} to ${formatTime(last.time)} UTC`
-    : "No ended round yet");
+  setContent("credit-period", ...(first
+    ? [`Samples in rounds ${first.round} to ${last.round}, as in `, createStatementCommand(first.round, last.round)]
+    : [describeNoResult(pageState, "No ended round yet")]));
   const countUnpublished = (credit) => credit.aborted_samples + credit.failed_samples;
   const maximum = Math.max(...credits.map((credit) => credit.published_samples + countUnpublished(credit)));
   const formatCredit = (credit) => formatCount(credit.published_samples) + (countUnpublished(credit) ? ` + ${formatCount(countUnpublished(credit))}` : "");
   getElement("credits").style.setProperty("--count-width", `${Math.max(...credits.map((credit) => formatCredit(credit).length))}ch`);
-  setContent("credits", ...credits.filter((credit) => credit.hospital.toLowerCase().includes(filter)).map((credit) => {
+  setContent("credits", ...matches.map((credit) => {
     const { hospital, published_samples: publishedCount, aborted_samples: abortedCount, failed_samples: failedCount } = credit;
     const state = peersByName.has(hospital) ? classifyPeer(peersByName.get(hospital), status) : "former";
     const name = createHospitalName(hospital, pageState);

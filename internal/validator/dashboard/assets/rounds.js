@@ -1,8 +1,8 @@
 // Renders the table of past rounds, and the workstations that they lacked.
 
 import {
-  createElement, createFigure, createHospitalName, createTag, formatCount, formatDuration, formatTime, getElement,
-  setContent, setTable,
+  createElement, createFigure, createHospitalName, createTag, describeNoResult, formatCount, formatDuration, formatTime,
+  getElement, setContent, setTable,
 } from "./elements.js";
 import { describeReplacement, formatMetric } from "./evaluation.js";
 import { describeWaits } from "./waits.js";
@@ -67,8 +67,9 @@ export function renderPastRounds(state) {
   ]);
 }
 
-function summarizeMissing({ round, known: isKnown, hospitals }, result) {
-  if (round === 0) return createFigure("", "No round with training has ended yet.");
+function summarizeMissing(state, result) {
+  const { round, known: isKnown, hospitals } = state.missing;
+  if (round === 0) return createFigure("", `${describeNoResult(state, "No round with training has ended yet")}.`);
   if (result.idle) return createFigure("", "The round was idle, so nobody lost credit.");
   if (!isKnown) return createFigure(formatCount(result.dropout_count), "dropped out. Names are known only for rounds that this process has executed or fetched.");
   const missingCount = hospitals.reduce((sum, hospital) => sum + hospital.missing_count, 0);
@@ -89,7 +90,7 @@ function listNames({ names: namesByState, missing_count: missingCount, enrolled_
 export function renderMissing(state) {
   const { missing, results } = state;
   setContent("missing-title", missing.round ? `Missing ${state.status.light_gateway ? "at this hospital " : ""}in round ${missing.round}` : "Missing");
-  setContent("missing-note", ...summarizeMissing(missing, results.find((result) => result.round === missing.round)));
+  setContent("missing-note", ...summarizeMissing(state, results.find((result) => result.round === missing.round)));
   getElement("follow-latest").hidden = missing.round === (results.findLast((result) => !result.idle)?.round ?? 0);
   setTable("missing", missing.hospitals, [
     ["Hospital", (hospital) => createHospitalName(hospital.hospital, state), "name"],
