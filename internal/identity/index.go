@@ -50,3 +50,15 @@ func (validator ValidatorIndex) GetGateway() GatewayIndex { return GatewayIndex(
 // GetHospital returns the hospital that runs gateway. The workstations of all other hospitals are its remote
 // workstations.
 func (gateway GatewayIndex) GetHospital() HospitalIndex { return HospitalIndex(gateway % FirstStandby) }
+
+// RemoteHospitals is the Hospital of a group or batch of remote workstations. Those of all hospitals share it, so a
+// gateway has one remote chain however many hospitals fail over to it. It exceeds the index of every hospital.
+const RemoteHospitals = HospitalIndex(FirstStandby)
+
+// GetBundleHospital returns the Hospital of the groups and batches in which gateway puts the workstations of hospital.
+func (gateway GatewayIndex) GetBundleHospital(hospital HospitalIndex) HospitalIndex {
+	if hospital == gateway.GetHospital() {
+		return hospital
+	}
+	return RemoteHospitals
+}

@@ -22,7 +22,8 @@ type BatchMember struct {
 
 // BatchCommitment fixes a batch before its members learn the challenge.
 type BatchCommitment struct {
-	Gateway  identity.GatewayIndex
+	Gateway identity.GatewayIndex
+	// Hospital is that of Gateway, or identity.RemoteHospitals. Before protocol 5 it was that of all members.
 	Hospital identity.HospitalIndex
 	// Parent is the digest of the previous batch of Gateway for Hospital in this round, or zero.
 	Parent wire.Digest `cbor:",omitzero"`

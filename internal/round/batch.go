@@ -44,12 +44,12 @@ func (state *State) hasCreditedMember(commitment *protocol.BatchCommitment) bool
 
 func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 	members := manifest.Commitment.Members
-	state.completedCounts[manifest.Commitment.Hospital] += len(members)
 	challenge := manifest.Commitment.ComputeChallenge(state.Domain)
 	for position, member := range members {
 		workstation := &state.Membership.Workstations[member.Workstation]
 		countersignature := &manifest.Countersignatures[position]
 		sampleCount := state.CheckIns[member.Workstation].SampleCount
+		state.completedCounts[state.getHospital(member.Workstation)]++
 		state.creditedSampleCount += uint64(sampleCount)
 		state.creditIndexes[member.Workstation] = state.appendEntry(auditlog.Contribution{
 			Header:       state.newHeader(auditlog.TypeContribution),
@@ -63,11 +63,18 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 	}
 }
 
-// CheckBatchMembers requires a countersignature for each member, and distinct members of one hospital on roster.
+// getHospital returns the hospital of workstation, which must be eligible.
+func (context *Context) getHospital(workstation uint32) identity.HospitalIndex {
+	return identity.HospitalIndex(context.Directory.GetEligibleHospital(workstation))
+}
+
+// CheckBatchMembers requires a countersignature for each member, and distinct members on roster that are all of the
+// gateway's own hospital or all remote.
 func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.BatchManifest) error {
 	// The setting max_batch_size does not bind a gateway's last batch.
 	const limit = membership.MaxBatchSize
-	members := manifest.Commitment.Members
+	commitment := &manifest.Commitment
+	members := commitment.Members
 	if len(members) == 0 || len(members) > limit || len(manifest.Countersignatures) != len(members) {
 		return fmt.Errorf("batch has %d members and %d countersignatures, expected 1 to %d of each",
 			len(members), len(manifest.Countersignatures), limit)
@@ -87,9 +94,9 @@ func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.Bat
 	}
 	for index, member := range members {
 		position, isFound := roster.FindPosition(member.Workstation)
-		if !isFound || roster.Members[position].Hospital != manifest.Commitment.Hospital {
+		if !isFound || commitment.Gateway.GetBundleHospital(roster.Members[position].Hospital) != commitment.Hospital {
 			return fmt.Errorf("workstation %d is not on the roster for hospital %d",
-				member.Workstation, manifest.Commitment.Hospital)
+				member.Workstation, commitment.Hospital)
 		}
 		if index > 0 && member.Workstation <= members[index-1].Workstation {
 			return fmt.Errorf("workstation %d is repeated or out of order", member.Workstation)

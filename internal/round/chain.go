@@ -8,23 +8,15 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// MaxRemoteChainCount is the most hospitals besides its own for which a validator may have a chain in a round. A faulty
-// gateway can force the repair of each of its heads, so this is a factor of the close bound.
-const MaxRemoteChainCount = 2
-
-// GetRemoteChainLimit returns that number for gateway. A standby's chain takes the place of one, so no hospital has
-// more than 1 + MaxRemoteChainCount heads.
-func (context *Context) GetRemoteChainLimit(gateway identity.GatewayIndex) int {
-	if context.Membership.Hospitals[gateway.GetHospital()].Standby.IsEnrolled() {
-		return MaxRemoteChainCount - 1
-	}
-	return MaxRemoteChainCount
-}
+// ChainsPerValidator counts the chain of its own hospital and that of identity.RemoteHospitals. A light gateway has
+// only the former. A faulty gateway can force the repair of each of its heads, so this is a factor of the close bound.
+const ChainsPerValidator = 2
 
 // ChainView is what the ledger has decided about the chains of a round.
 //
-// A chain is the sequence of the accepted batches of one gateway for one hospital. Each batch commits to the sum of its
-// own members and those of all batches before it. So only the last one, the head, is summed or repaired.
+// A chain is the sequence of the accepted batches of one gateway for its own hospital, or for all others. Each batch
+// commits to the sum of its own members and those of all batches before it. So only the last one, the head, is summed
+// or repaired.
 type ChainView interface {
 	// GetVerdict returns the decision on the group or batch with digest subject.
 	GetVerdict(subject wire.Digest) Verdict
@@ -89,7 +81,7 @@ func (state *State) decideBatch(batch *Batch) {
 		return
 	case GetBatchStatus(state, batch.Digest, commitment) == BatchUnacceptable,
 		state.hasCreditedMember(commitment),
-		state.exceedsRemoteChains(commitment):
+		state.exceedsLegacyRemoteChains(commitment):
 		state.setBatchVerdict(batch, VerdictRejected)
 	case commitment.Parent != getHeadDigest(state, commitment):
 		// The batch waits for its parent, so that a leader gains nothing by ordering the two in reverse.
@@ -116,17 +108,22 @@ func (state *State) extendChain(batch *Batch) {
 	state.creditMembers(&batch.Certificate.Manifest)
 }
 
-// exceedsRemoteChains reports whether commitment would start one remote chain too many.
-func (state *State) exceedsRemoteChains(commitment *protocol.BatchCommitment) bool {
-	if commitment.HasParent() || commitment.Hospital == commitment.Gateway.GetHospital() {
+// exceedsLegacyRemoteChains reports whether commitment would start one remote chain too many under the rule before
+// protocol 5: one chain for each remote hospital, and at most two, or one beside a standby. Validators now acknowledge
+// only identity.RemoteHospitals, whose single chain always passes.
+func (state *State) exceedsLegacyRemoteChains(commitment *protocol.BatchCommitment) bool {
+	ownHospital := commitment.Gateway.GetHospital()
+	if commitment.HasParent() || commitment.Hospital == ownHospital {
 		return false
 	}
-	count := 0
+	freeCount := 2
+	if state.Membership.Hospitals[ownHospital].Standby.IsEnrolled() {
+		freeCount--
+	}
 	for _, head := range state.Heads {
-		other := head.GetCommitment()
-		if other.Gateway == commitment.Gateway && other.Hospital != other.Gateway.GetHospital() {
-			count++
+		if other := head.GetCommitment(); other.Gateway == commitment.Gateway && other.Hospital != ownHospital {
+			freeCount--
 		}
 	}
-	return count >= state.GetRemoteChainLimit(commitment.Gateway)
+	return freeCount <= 0
 }

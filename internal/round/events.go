@@ -14,7 +14,8 @@ type Event struct {
 	Enrollment *Enrollment `cbor:",omitempty"`
 	// Phase is set if the round enters it.
 	Phase protocol.Phase `cbor:",omitempty"`
-	// Decision is set for a verdict on one of the hospital's groups or batches, through any gateway.
+	// Decision is set for a verdict that concerns the hospital's workstations, through any gateway. It names no
+	// workstation of another hospital.
 	Decision *Decision `cbor:",omitempty"`
 }
 
@@ -97,34 +98,48 @@ func (state *State) ListEvents(hospital identity.HospitalIndex) []Event {
 
 // acceptGroup records the verdict on group, of which admitted are the newly admitted check-ins.
 func (state *State) acceptGroup(group *protocol.CheckInGroup, admitted []*protocol.CheckIn) {
-	decision := &Decision{Subject: group.ComputeDigest(state.Domain), Verdict: VerdictAccepted, Gateway: group.Gateway}
+	verdict := Decision{Subject: group.ComputeDigest(state.Domain), Verdict: VerdictAccepted, Gateway: group.Gateway}
 	// Any validator can order copies of a certificate, so one without an effect must not add an event.
-	hasEffect := state.verdicts[decision.Subject] != VerdictAccepted || len(admitted) > 0
-	state.verdicts[decision.Subject] = VerdictAccepted
-	if !hasEffect || state.events[group.Hospital] == nil {
-		return
+	if len(admitted) == 0 && state.verdicts[verdict.Subject] != VerdictAccepted {
+		state.events.addDecision(group.Hospital, new(verdict))
 	}
+	state.verdicts[verdict.Subject] = VerdictAccepted
+	decisions := map[identity.HospitalIndex]*Decision{}
 	for _, checkIn := range admitted {
-		decision.Admissions = append(decision.Admissions, Admission{
+		hospital := state.getHospital(checkIn.Workstation)
+		if state.events[hospital] == nil {
+			continue
+		}
+		if decisions[hospital] == nil {
+			decisions[hospital] = new(verdict)
+			state.events.addDecision(hospital, decisions[hospital])
+		}
+		decisions[hospital].Admissions = append(decisions[hospital].Admissions, Admission{
 			Workstation: checkIn.Workstation, SampleCount: checkIn.SampleCount,
 			Digest: checkIn.ComputeDigest(state.Domain),
 		})
 	}
-	state.events.addDecision(group.Hospital, decision)
 }
 
-// setBatchVerdict precedes the log entries of an accepted batch.
+// setBatchVerdict precedes the log entries of an accepted batch. Each run of members of one hospital is one decision.
 func (state *State) setBatchVerdict(batch *Batch, verdict Verdict) {
 	state.verdicts[batch.Digest] = verdict
 	commitment := batch.GetCommitment()
-	decision := &Decision{Subject: batch.Digest, Verdict: verdict, Gateway: commitment.Gateway}
-	if verdict == VerdictAccepted {
-		decision.FirstCreditIndex = state.Frontier.Size
-		for _, member := range commitment.Members {
-			decision.Credited = append(decision.Credited, member.Workstation)
-		}
+	header := Decision{Subject: batch.Digest, Verdict: verdict, Gateway: commitment.Gateway}
+	if verdict != VerdictAccepted {
+		state.events.addDecision(commitment.Hospital, &header)
+		return
 	}
-	state.events.addDecision(commitment.Hospital, decision)
+	var decision *Decision
+	for index, member := range commitment.Members {
+		hospital := state.getHospital(member.Workstation)
+		if index == 0 || hospital != state.getHospital(commitment.Members[index-1].Workstation) {
+			decision = new(header)
+			decision.FirstCreditIndex = state.Frontier.Size + int64(index)
+			state.events.addDecision(hospital, decision)
+		}
+		decision.Credited = append(decision.Credited, member.Workstation)
+	}
 }
 
 // GetCheckInDigest returns the digest of the check-in of workstation, which must be admitted.

@@ -36,12 +36,12 @@ func (state *State) startInvestigation(trigger string) {
 	for index := range state.Committee.Keys {
 		subject.Holders = append(subject.Holders, state.Membership.Hospitals[index].Name)
 	}
-	batches := slices.SortedStableFunc(slices.Values(state.Batches), func(left, right *Batch) int {
-		return cmp.Compare(left.GetCommitment().Hospital, right.GetCommitment().Hospital)
-	})
-	for _, batch := range batches {
+	for _, batch := range state.Batches {
 		state.addInvestigatedMembers(subject, &batch.Certificate.Manifest)
 	}
+	slices.SortStableFunc(subject.Members, func(left, right investigation.Member) int {
+		return cmp.Compare(roster.Members[left.Position].Hospital, roster.Members[right.Position].Hospital)
+	})
 	credited := protocol.NewBitmap(len(roster.Members))
 	for _, member := range subject.Members {
 		credited.Set(member.Position)

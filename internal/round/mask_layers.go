@@ -20,8 +20,8 @@ func (roster *Roster) addMaskLayers(context *Context) {
 		roster.LayerKeys = append(roster.LayerKeys, checkIn.GetLayerKeys(context.Scheme)...)
 		hospitalWeights[roster.Members[position].Hospital] += roster.GetMemberWeight(position).SampleCount
 	}
-	// A batch is of one hospital, so at this scale none exceeds its limit, and no gateway has to split one. The scale
-	// falls only if a hospital has more than about a ninth of the roster's weight.
+	// At this scale the workstations of one hospital fit one batch, so a gateway has to split only those that mix
+	// hospitals. The scale falls only if a hospital has more than about a ninth of the roster's weight.
 	for hospital, sampleCount := range hospitalWeights {
 		if memberCount := min(roster.hospitalCounts[hospital], membership.MaxBatchSize); memberCount > 0 {
 			weight := model.Weight{SampleCount: sampleCount, TotalSampleCount: roster.TotalWeight}

@@ -41,7 +41,7 @@ func (state *State) admitCheckIns(certificate *protocol.CheckInCertificate) {
 		if state.CheckIns[checkIn.Workstation] == nil &&
 			protocol.CountAcceptances(certificate.Acknowledgements, position) >= state.Committee.GetQuorum() {
 			state.CheckIns[checkIn.Workstation] = checkIn
-			state.completedCounts[group.Hospital]++
+			state.completedCounts[state.getHospital(checkIn.Workstation)]++
 			admitted = append(admitted, checkIn)
 		}
 	}

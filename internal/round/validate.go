@@ -7,7 +7,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -89,10 +88,10 @@ func validateBody[T any](payload *protocol.Payload, validate func(*T) error) err
 
 // CheckGroupShape checks the sizes and indexes in group.
 func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup) error {
-	if count := len(group.CheckIns); count == 0 || count > protocol.MaxGroupSize ||
-		int(group.Hospital) >= membership.MaxTotalHospitals {
-		return fmt.Errorf("group has %d check-ins of hospital %d, expected 1 to %d of a hospital below %d",
-			count, group.Hospital, protocol.MaxGroupSize, membership.MaxTotalHospitals)
+	count := len(group.CheckIns)
+	if count == 0 || count > protocol.MaxGroupSize || group.Hospital > identity.RemoteHospitals {
+		return fmt.Errorf("group has %d check-ins of hospital %d, expected 1 to %d of a hospital up to %d",
+			count, group.Hospital, protocol.MaxGroupSize, identity.RemoteHospitals)
 	}
 	// GetCheckInClaim requires the exact length, which depends on the round.
 	scheme := escrow.Scheme{Threshold: committee.GetThreshold(), MaskLayerCount: escrow.MaxMaskLayerCount}
@@ -105,13 +104,14 @@ func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup
 	return nil
 }
 
-// GetCheckInClaim checks checkIn against the enrollment of hospital and returns the signature to verify.
+// GetCheckInClaim checks checkIn, which is in group, against the enrollment and returns the signature to verify.
 func (context *Context) GetCheckInClaim(
-	hospital identity.HospitalIndex, checkIn *protocol.CheckIn,
+	group *protocol.CheckInGroup, checkIn *protocol.CheckIn,
 ) (identity.Claim, error) {
-	if context.Directory.GetEligibleHospital(checkIn.Workstation) != int(hospital) {
+	if context.Directory.GetEligibleHospital(checkIn.Workstation) < 0 ||
+		group.Gateway.GetBundleHospital(context.getHospital(checkIn.Workstation)) != group.Hospital {
 		return identity.Claim{}, fmt.Errorf("workstation %d is not an eligible workstation of hospital %d",
-			checkIn.Workstation, hospital)
+			checkIn.Workstation, group.Hospital)
 	}
 	if expected := context.Scheme.GetCommitmentsLength(); len(checkIn.Commitments) != expected {
 		return identity.Claim{}, fmt.Errorf("the check-in has %d bytes of commitments, expected %d for %d mask layers",

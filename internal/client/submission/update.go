@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -112,7 +113,8 @@ func (update *Update) GetDigest() wire.Digest {
 func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protocol.Request, error) {
 	participation := update.participation
 	own := protocol.BatchMember{Workstation: participation.enrollment.ID, UpdateDigest: update.GetDigest()}
-	if commitment.Hospital != participation.hospital || !slices.Contains(commitment.Members, own) {
+	isOfHospital := commitment.Hospital == participation.hospital || commitment.Hospital == identity.RemoteHospitals
+	if !isOfHospital || !slices.Contains(commitment.Members, own) {
 		return protocol.Request{}, fmt.Errorf("the batch of hospital %d with %d members lacks workstation %d of "+
 			"hospital %d with update %s",
 			commitment.Hospital, len(commitment.Members), own.Workstation, participation.hospital, own.UpdateDigest)

@@ -76,7 +76,7 @@ func (custodian *Custodian) openShares(delivery *protocol.CheckInDelivery) (*rec
 	)
 	for position := range group.CheckIns {
 		checkIn, ciphertext := &group.CheckIns[position], delivery.Ciphertexts[position]
-		claim, err := context.GetCheckInClaim(group.Hospital, checkIn)
+		claim, err := context.GetCheckInClaim(group, checkIn)
 		if err == nil && merkle.VerifyLeaf(checkIn.CiphertextRoot, len(context.Committee.Keys), int(custodian.Self),
 			wire.HashBytes(ciphertext), delivery.Proofs[position]) {
 			positions, claims = append(positions, position), append(claims, claim)

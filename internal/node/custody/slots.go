@@ -67,6 +67,12 @@ func (account Account) NewUsage(context *round.Context) Usage {
 	return Usage{slotLimit: slotLimit, deliveryLimit: max(slotLimit, maxBudgetFactor*account.GetBudget(context))}
 }
 
+// CountSpareDeliveries returns how many deliveries of account the ledger may reject before that costs a slot.
+func (account Account) CountSpareDeliveries(context *round.Context) int {
+	usage := account.NewUsage(context)
+	return usage.deliveryLimit - usage.slotLimit
+}
+
 // Add counts one delivery. isRejected states that the ledger has rejected it, or can no longer accept it.
 func (usage *Usage) Add(isRejected bool) {
 	usage.deliveryCount++

@@ -9,10 +9,12 @@ import (
 // isRepeated is that of protocol.Request. Only a standby honors it, so that a false claim cannot delay the last batch
 // of a hospital's first gateway.
 func (gateway *Gateway) admit(connection *Connection, workstation uint32, state memberState, isRepeated bool) *Member {
+	home := identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation))
 	member := &Member{
 		state:       state,
 		workstation: workstation,
-		hospital:    identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation)),
+		home:        home,
+		hospital:    gateway.Index.GetBundleHospital(home),
 		requestedAt: gateway.Host.Now(),
 		isRepeated:  gateway.Timer.AwaitsRepeatedUploads() || isRepeated && gateway.Index.IsStandby(),
 	}
@@ -33,7 +35,7 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,
 			"workstation %d cannot take part: training is paused or its hospital is suspended", member.workstation)
-	case isRemote && !gateway.Round.Committee.HasValidator(member.hospital):
+	case isRemote && !gateway.Round.Committee.HasValidator(member.home):
 		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
 	case gateway.isUploadLate() && !member.isRepeated && gateway.Phase == protocol.PhaseSubmit:
@@ -45,10 +47,10 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 		return refuseAsUnavailable("the gateway is not connected to a quorum")
 	case gateway.bundles.isAccountBlocked(member.hospital):
 		return gateway.refuseAsBlocked()
-	case !gateway.slots.hasSlotFor(member.hospital):
+	case !gateway.slots.hasSlotFor(member.hospital), gateway.slots.isExcluded(member):
 		return gateway.refuseAsExhausted()
 	case isRemote && member.state == memberQueued:
-		return gateway.findRemoteUploadRefusal(member.hospital)
+		return gateway.findRemoteUploadRefusal(member.home)
 	}
 	return nil
 }

@@ -45,24 +45,6 @@ func (batch *batch) endIfObsolete() {
 	}
 }
 
-// hasChainFor reports whether the remote hospital can have a chain besides those that other remote hospitals have or
-// will start.
-func (gateway *Gateway) hasChainFor(hospital identity.HospitalIndex) bool {
-	otherCount := 0
-	for other := range gateway.Round.Committee.Keys {
-		if other != int(hospital) && gateway.isRemote(identity.HospitalIndex(other)) &&
-			gateway.isChainInUse(identity.HospitalIndex(other)) {
-			otherCount++
-		}
-	}
-	return otherCount < gateway.Round.GetRemoteChainLimit(gateway.Index)
-}
-
-func (gateway *Gateway) isChainInUse(hospital identity.HospitalIndex) bool {
-	return gateway.Progress.GetHead(gateway.Index, hospital) != nil || gateway.bundles.findLastBatch(hospital) != nil ||
-		slices.ContainsFunc(gateway.members.admitted, func(member *Member) bool { return member.hospital == hospital })
-}
-
 func (gateway *Gateway) newFetcher() *repair.Fetcher {
 	return repair.NewFetcher(repair.Config{
 		Host:          gateway.Host,

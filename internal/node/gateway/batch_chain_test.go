@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -80,19 +79,6 @@ func TestBatchIsRebuiltOnASiblingThatIsFinalizedFirst(t *testing.T) {
 	cluster.RequireSuccess(cluster.Workstations[1:3]...)
 	cluster.Upload(cluster.Workstations[3:]...)
 	cluster.RequirePublished(cluster.Workstations...)
-}
-
-func TestThirdRemoteHospitalIsRefusedBeforeItsUpload(t *testing.T) {
-	cluster := startSubmitPhase(t, 2, useLongPhase)
-	gateway := cluster.Validators[0]
-	for _, index := range []int{2, 4, 3} {
-		cluster.Workstations[index].StartUpload(gateway)
-		cluster.RequireSuccess(cluster.Workstations[index])
-	}
-	response := gateway.Call(cluster.Workstations[6].Key, protocol.Request{Operation: protocol.BeginUpload, Round: 1})
-	if response.Refusal == nil || !strings.Contains(response.Refusal.Reason, "2 other remote hospitals") {
-		t.Errorf("the refusal is %v, expected one that names the other remote hospitals", response.Refusal)
-	}
 }
 
 func TestChildOfABlockedBatchReleasesItsWorkstations(t *testing.T) {

@@ -14,6 +14,7 @@ type bundleList struct {
 	live []*bundle
 	// hasWastedDraft is set once a batch is discarded between the start of its shards and that of its manifest.
 	hasWastedDraft bool
+	remote         remoteFailures
 }
 
 // endBundle discards sealed. Its remaining members wait to be sealed again.
@@ -22,6 +23,7 @@ func (list *bundleList) endBundle(sealed *bundle) {
 		sealed.draftDisperser.Cancel()
 		list.hasWastedDraft = true
 	}
+	list.recordRemoteFailure(sealed)
 	sealed.setState(bundleEnded)
 	sealed.parent = nil
 	sealed.releaseMembers()

@@ -41,7 +41,7 @@ func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInReque
 	}
 	member.checkIn = request
 	gateway.runWork(func() func() {
-		err := request.verify(gateway.Round, member.hospital)
+		err := request.verify(gateway.Round, gateway.Index, member.hospital)
 		return func() {
 			if err != nil {
 				gateway.members.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", err))
@@ -53,8 +53,10 @@ func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInReque
 }
 
 // verify checks all that does not need a validator's share key.
-func (request *checkInRequest) verify(context *round.Context, hospital identity.HospitalIndex) error {
-	group := protocol.CheckInGroup{Hospital: hospital, CheckIns: []protocol.CheckIn{*request.signed}}
+func (request *checkInRequest) verify(
+	context *round.Context, gateway identity.GatewayIndex, hospital identity.HospitalIndex,
+) error {
+	group := protocol.CheckInGroup{Gateway: gateway, Hospital: hospital, CheckIns: []protocol.CheckIn{*request.signed}}
 	if err := round.CheckGroupShape(context.Committee, &group); err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func (request *checkInRequest) verify(context *round.Context, hospital identity.
 		return fmt.Errorf("check-in has %d ciphertexts, expected %d of at most %d bytes",
 			len(request.ciphertexts), len(context.Committee.Keys), escrow.CiphertextLength)
 	}
-	claim, err := context.GetCheckInClaim(hospital, request.signed)
+	claim, err := context.GetCheckInClaim(&group, request.signed)
 	if err != nil {
 		return err
 	}

@@ -206,6 +206,9 @@ func (deliverer *deliverer) isOffered(sealed *bundle) bool {
 
 func (deliverer *deliverer) finalizeBundle(sealed *bundle) {
 	sealed.setState(bundleFinalized)
+	if deliverer.isRemote(sealed.hospital) {
+		deliverer.bundles.remote.consecutiveCount = 0
+	}
 	if sealed.parent != nil && sealed.parent.delivery != nil {
 		// Only the head of a chain is summed, and a validator verifies a finalized batch without its parent.
 		sealed.parent.delivery.disperser.Cancel()
@@ -225,5 +228,5 @@ func (deliverer *deliverer) finalizeBundle(sealed *bundle) {
 
 // mayBeExtended reports whether sealed is a batch whose sum and shards a later one may need.
 func (deliverer *deliverer) mayBeExtended(sealed *bundle) bool {
-	return deliverer.Phase == protocol.PhaseSubmit && deliverer.Progress.CountMissing(sealed.hospital) > 0
+	return deliverer.Phase == protocol.PhaseSubmit && deliverer.countMissing(sealed.hospital) > 0
 }

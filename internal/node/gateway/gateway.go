@@ -38,11 +38,11 @@ func New(config Config) *Gateway {
 	shared := &environment{Config: config}
 	members := &memberList{
 		environment: shared, byWorkstation: map[uint32][]*Member{}, failureCounts: map[uint32]int{},
-		histories: make([]history, len(config.Round.Membership.Hospitals)),
+		histories: map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
-	bundles := &bundleList{environment: shared}
+	bundles := &bundleList{environment: shared, remote: newRemoteFailures()}
 	slots := &slotCounter{
-		environment: shared, members: members, bundles: bundles, deliveries: map[wire.Digest]custody.Account{},
+		environment: shared, bundles: bundles, deliveries: map[wire.Digest]custody.Account{},
 		earlierSlotCounts: map[custody.Account]int{}, isExhausted: map[custody.Account]bool{},
 	}
 	storage := &uploadStorage{
@@ -111,6 +111,8 @@ func (gateway *Gateway) Update() {
 		case gateway.isUploadLate() && !member.isRepeated &&
 			(member.state == memberQueued || member.state == memberUploading):
 			gateway.members.dropMember(member, gateway.refuseAsLate())
+		case member.state != memberSealed && gateway.slots.isExcluded(member):
+			gateway.members.dropMember(member, gateway.refuseAsExhausted())
 		}
 	}
 	if gateway.Phase == protocol.PhaseSubmit {

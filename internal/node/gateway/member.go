@@ -12,7 +12,8 @@ import (
 type Member struct {
 	state       memberState
 	workstation uint32
-	hospital    identity.HospitalIndex
+	// home is the workstation's hospital. hospital is that of its bundles: the same, or identity.RemoteHospitals.
+	home, hospital identity.HospitalIndex
 	// connections holds each open one that has sent this check-in or update.
 	connections []*Connection
 	// requestedAt is the time of admission, and readyAt the time at which the member first became ready.

@@ -17,7 +17,7 @@ type memberList struct {
 	byWorkstation map[uint32][]*Member
 	// failureCounts is by workstation, and histories by hospital index.
 	failureCounts map[uint32]int
-	histories     []history
+	histories     map[identity.HospitalIndex]*history
 	// maxResponseTime is the longest Member.responseTime of the own hospital in the phase.
 	maxResponseTime time.Duration
 	// maxLateResponseTime counts only the time after the deadline. An earlier pause indicates no present overload.
@@ -117,9 +117,8 @@ func (list *memberList) isCollectingCheckIns(hospital identity.HospitalIndex) bo
 func (list *memberList) describeBacklog(hospital identity.HospitalIndex) (ready []*Member, waiting backlog) {
 	now := list.Host.Now()
 	waiting = backlog{
-		history:       list.histories[hospital],
-		expectedCount: list.Progress.CountExpected(hospital),
-		missingCount:  list.Progress.CountMissing(hospital),
+		history:       *list.histories[hospital],
+		missingCount:  list.countMissing(hospital),
 		oldestReadyAt: now,
 	}
 	for _, member := range list.admitted {
@@ -141,5 +140,13 @@ func (list *memberList) describeBacklog(hospital identity.HospitalIndex) (ready 
 		waiting.missingCount--
 	}
 	waiting.readyCount = len(ready)
+	if list.isRemote(hospital) {
+		waiting.isComplete = list.countMissingOfOtherHomes() == waiting.missingCount && waiting.arrivingCount == 0
+		// The gateway cannot know how many of the missing workstations will fail over to it, so it expects one more.
+		waiting.missingCount = min(1, waiting.missingCount)
+		waiting.expectedCount = waiting.arrivalCount + waiting.missingCount
+	} else {
+		waiting.expectedCount = list.Progress.CountExpected(hospital)
+	}
 	return ready, waiting
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A slow workstation of the own hospital is removed from its draft, but its update stays at the gateway. A second
-// upload would add to an overload, and would be late after the deadline.
+// A slow workstation is removed from its draft, but its update stays at the gateway. A second upload
+// would add to an overload, and would be late after the deadline.
 
 // recordRequest notes that the member is sent a commitment, unless it still owes the answer to an earlier one.
 func (member *Member) recordRequest(now time.Time) {
@@ -44,8 +44,7 @@ func (list *memberList) suspendMember(sealed *bundle, member *Member) {
 }
 
 func (list *memberList) canSuspend(member *Member) bool {
-	return member.state == memberSealed && !list.isRemote(member.hospital) &&
-		member.lateFailureCount < maxFailureCount
+	return member.state == memberSealed && member.lateFailureCount < maxFailureCount
 }
 
 // resumeMembers lets the suspended members that have answered join a draft again. One that has failed repeatedly waits

@@ -24,6 +24,10 @@ func TestRemoteClientsCannotSpendTheCertificatesOfTheOwnHospital(t *testing.T) {
 	for _, remote := range remotes {
 		remote.StartUpload(own.Home)
 	}
-	cluster.WaitForResponses(remotes...)
+	// The last two remote slots are kept for the deadline.
+	cluster.WaitUntil("the remote batches", func() bool {
+		return len(listBatchSizes(cluster)) >= mempool.MaxBatchCount-2
+	})
 	cluster.Upload(own)
+	cluster.RequireSuccess(remotes...)
 }

@@ -24,7 +24,8 @@ type sealer struct {
 	newContent    func(*sealer, *bundle) content
 	maxBundleSize int
 	// hintedCount is the number of check-ins that were delivered with hints.
-	hintedCount int
+	hintedCount   int
+	remoteBatches remoteBatchEstimate
 }
 
 func (sealer *sealer) sealReadyMembers() {
@@ -50,11 +51,9 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		return false
 	}
 	rule := sealer.getSealingRule(hospital)
-	if rule.isRationed {
-		// The last slots must hold all workstations that may still come.
-		remainingCount := waiting.readyCount + waiting.arrivingCount + waiting.missingCount
-		rule.freeSlotCount = max(1, rule.freeSlotCount-(remainingCount-1)/sealer.maxBundleSize)
-	}
+	// The last slots must hold all workstations that may still come.
+	remainingCount := waiting.readyCount + waiting.arrivingCount + waiting.missingCount
+	rule.freeSlotCount = max(1, rule.freeSlotCount-(remainingCount-1)/sealer.maxBundleSize)
 	if rule.maxSize < sealer.maxBundleSize && (rule.freeSlotCount == 1 || !sealer.hasTimeForPartialBatch()) {
 		rule.maxSize = sealer.maxBundleSize
 	}
@@ -74,6 +73,9 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		return false
 	}
 	ready = selectFewestFailures(ready)
+	if sealer.isRemote(hospital) && sealer.Phase == protocol.PhaseSubmit {
+		ready = sealer.selectRemoteMembers(ready)
+	}
 	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
 }
@@ -134,11 +136,13 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		maxSize:       sealer.maxBundleSize,
 		graceEnd:      graceEnd,
 		freeSlotCount: sealer.slots.countFreeSlots(hospital),
-		isRationed:    !sealer.isRemote(hospital),
 		isDue:         sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),
 	}
 	if sealer.Phase != protocol.PhaseSubmit {
 		return rule
+	}
+	if sealer.isRemote(hospital) {
+		rule.freeSlotCount -= sealer.countReservedRemoteSlots()
 	}
 	rule.maxSize = sealer.Round.Membership.Settings.MaxBatchSize
 	sendRate := sealer.Host.GetLinkRates().Send

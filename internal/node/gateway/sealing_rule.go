@@ -32,6 +32,8 @@ type backlog struct {
 	oldestReadyAt time.Time
 	// isRebuilding reports that another member has invalidated a bundle of a ready one.
 	isRebuilding bool
+	// isComplete reports that only remote hospitals without a member here have missing workstations.
+	isComplete bool
 }
 
 // sealingRule holds the parameters of one hospital's sealing rule (docs/protocol.md, "Local policy").
@@ -47,10 +49,8 @@ type sealingRule struct {
 	// for check-ins.
 	sendTime, batchTime time.Duration
 	// graceEnd is the end of the grace period.
-	graceEnd time.Time
-	// Only the own hospital's slots are rationed, since a remote workstation can go to another gateway.
+	graceEnd      time.Time
 	freeSlotCount int
-	isRationed    bool
 	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
 	isDue, isDispersing bool
 }
@@ -62,7 +62,7 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 		return time.Time{}, true
 	}
 	slotAt := rule.computeAccrualTime(waiting.oldestReadyAt)
-	if waiting.isRebuilding {
+	if waiting.isRebuilding || waiting.isComplete {
 		return slotAt, true
 	}
 	sealTime = rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval) + rule.interval)
@@ -95,9 +95,6 @@ func (rule sealingRule) getLatestSealTime(readyAt time.Time) time.Time {
 // evenly, and the last one credits every update that can still be credited. So however many bundles the pauses have
 // caused, no member waits for more than 2·slotTime.
 func (rule sealingRule) computeAccrualTime(readyAt time.Time) time.Time {
-	if !rule.isRationed {
-		return time.Time{}
-	}
 	return rule.getLatestSealTime(readyAt).Add(-2 * rule.slotTime * time.Duration(rule.freeSlotCount-1))
 }
 

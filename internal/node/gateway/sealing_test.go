@@ -232,14 +232,6 @@ func TestRebuiltBatchDoesNotWaitForTheMemberThatFailed(t *testing.T) {
 	}
 }
 
-func TestLastRemoteSlotDoesNotWaitForTheDeadline(t *testing.T) {
-	cluster := startSubmitPhase(t, 2, useLongPhase, func(settings *membership.Settings) {
-		settings.RemoteBatchLimit = 1
-	})
-	cluster.Workstations[0].StartUpload(cluster.Validators[1])
-	cluster.RequireSuccess(cluster.Workstations[0])
-}
-
 func TestStatedReceiptTimeCoversTheWaitForTheLastSlot(t *testing.T) {
 	cluster := startHospital(t, limitBatchSize(1))
 	request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}

@@ -11,7 +11,6 @@ import (
 // slotCounter counts the deliveries that the validators still acknowledge.
 type slotCounter struct {
 	*environment
-	members *memberList
 	bundles *bundleList
 	// deliveries holds the account of each delivered subject.
 	deliveries map[wire.Digest]custody.Account
@@ -72,17 +71,9 @@ func (slots *slotCounter) countEarlierSlots(account custody.Account) int {
 	return count
 }
 
-// hasSlotFor reports whether a slot is free for hospital after each other waiting remote hospital has taken one.
+// hasSlotFor reports whether a new member of hospital may expect a slot.
 func (slots *slotCounter) hasSlotFor(hospital identity.HospitalIndex) bool {
-	count := slots.countFreeSlots(hospital)
-	if !slots.isRemote(hospital) {
-		// A refusal would send the update across the link that the last batch still needs.
-		return count > 0 || slots.bundles.hasBundleInProgress(hospital)
-	}
-	for _, other := range slots.members.listWaitingHospitals() {
-		if slots.isRemote(other) && other != hospital {
-			count--
-		}
-	}
-	return count > 0
+	// A refusal would send an own update across the link that the last batch still needs.
+	return slots.countFreeSlots(hospital) > 0 ||
+		!slots.isRemote(hospital) && slots.bundles.hasBundleInProgress(hospital)
 }

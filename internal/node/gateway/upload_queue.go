@@ -6,7 +6,6 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 )
@@ -44,24 +43,21 @@ func (member *Member) isArriving(now time.Time) bool {
 	return member.state == memberVerifying || member.state == memberQueued || member.isTransferring(now)
 }
 
-// findRemoteUploadRefusal returns why the gateway cannot take an update of the remote hospital now, or nil.
-func (gateway *Gateway) findRemoteUploadRefusal(hospital identity.HospitalIndex) *protocol.Response {
-	if !gateway.hasChainFor(hospital) {
-		return refuseAsUnavailable("the gateway serves %d other remote hospitals in this round",
-			gateway.Round.GetRemoteChainLimit(gateway.Index))
-	}
+// findRemoteUploadRefusal returns why the gateway cannot take an update of the remote hospital home now, or nil.
+func (gateway *Gateway) findRemoteUploadRefusal(home identity.HospitalIndex) *protocol.Response {
 	unfinishedCount := 0
 	for _, member := range gateway.members.admitted {
-		if member.hospital == hospital && (member.state == memberQueued || member.state == memberUploading) {
+		if member.home == home && (member.state == memberQueued || member.state == memberUploading) {
 			unfinishedCount++
 		}
 	}
-	// The downlink also carries shards, and the other remote hospital. A gateway on a slow link thus takes only the
-	// uploads that it can finish, and the others go to the next one at once.
+	// Half of the downlink is left for shards and other remote hospitals. A gateway on a slow link thus takes only the
+	// uploads that it can finish, and the others go to the next one at once. Other hospitals' uploads do not count,
+	// because a liar could fill the queue with them.
 	updateBytes := field.ElementSize * gateway.Round.Layout.ParameterCount
 	queueTime := gateway.Host.GetLinkRates().Receive.ComputeTime(unfinishedCount * updateBytes)
 	_, deadline := gateway.Timer.GetWindow()
-	if round.MaxRemoteChainCount*queueTime > max(0, deadline.Sub(gateway.Host.Now())) {
+	if 2*queueTime > max(0, deadline.Sub(gateway.Host.Now())) {
 		return refuseAsUnavailable("the hospital's earlier uploads need %v of the gateway's link", queueTime)
 	}
 	return nil
@@ -78,14 +74,14 @@ func (gateway *Gateway) startQueuedUploads() {
 		if isRemote {
 			limit = maxRemoteUploadCount
 		}
-		if member.state == memberQueued && activeCounts[member.hospital] < limit &&
+		if member.state == memberQueued && activeCounts[member.home] < limit &&
 			gateway.members.freeUploadSlot(member.workstation) {
 			gateway.startUpload(member)
 		}
 		// An upload that cannot finish must not keep the queued ones waiting until the deadline.
 		if isRemote && member.isTransferring(now) && !member.upload.isTooSlow(now, deadline) ||
 			!isRemote && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
-			activeCounts[member.hospital]++
+			activeCounts[member.home]++
 		}
 	}
 }

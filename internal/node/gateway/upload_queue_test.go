@@ -32,8 +32,8 @@ func TestGatewayTakesOnlyTheRemoteUploadsThatItsLinkCanFinish(t *testing.T) {
 			}
 		})
 	}
-	// The own hospital is never refused, and a third remote hospital holds no memory.
-	expected := []int{expectedRefusalCount, expectedRefusalCount, 0, workstationCount}
+	// The own hospital is never refused, and no remote hospital for the uploads of another.
+	expected := []int{expectedRefusalCount, expectedRefusalCount, 0, expectedRefusalCount}
 	if !slices.Equal(refusalCounts, expected) {
 		t.Errorf("the hospitals have %v refusals, expected %v", refusalCounts, expected)
 	}

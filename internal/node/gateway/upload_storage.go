@@ -78,7 +78,7 @@ func (storage *uploadStorage) assignStorage(member *Member) {
 // round's aggregate, model and optimizer state.
 func (storage *uploadStorage) computeBlobBytes() int64 {
 	layout := storage.Round.Layout
-	chainCount := layout.ShardCount * (1 + round.MaxRemoteChainCount)
+	chainCount := layout.ShardCount * round.ChainsPerValidator
 	return field.ElementSize * int64(chainCount*layout.GetShardLength()+3*layout.ParameterCount)
 }
 

@@ -2,8 +2,8 @@ package mutation
 
 // deadlineBugs can end a phase too early or hold it open, which costs credit.
 var deadlineBugs = []bug{{
-	name: "chain count has no limit", file: "round/chain.go",
-	original: "return count >= state.GetRemoteChainLimit(commitment.Gateway)", replacement: "return false",
+	name: "chain count before protocol 5 has no limit", file: "round/chain.go",
+	original: "return freeCount <= 0", replacement: "return false",
 	detectors: []string{"round.TestLedgerAcceptsOnlyAChildOfTheHead"},
 }, {
 	name: "notice does not wait for known certificates", file: "node/deadline/notice.go",

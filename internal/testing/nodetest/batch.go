@@ -25,9 +25,10 @@ type Batch struct {
 func (cluster *Cluster) MakeBatch(gateway int, alter func(shards [][]uint32), members ...*Workstation) *Batch {
 	parent := &Batch{Sum: make([]uint32, cluster.parameterCount)}
 	domain := members[0].Opening.Domain
+	hospital := getBundleHospital(gateway, members[0])
 	for _, manifest := range cluster.ListCertifiedBatches(domain.Round) {
 		commitment := manifest.Commitment
-		isSameChain := int(commitment.Gateway) == gateway && int(commitment.Hospital) == members[0].Home.Index
+		isSameChain := int(commitment.Gateway) == gateway && commitment.Hospital == hospital
 		if isSameChain && commitment.Parent == parent.Subject {
 			parent.Subject = manifest.ComputeDigest(domain)
 			for _, member := range commitment.Members {
@@ -36,6 +37,10 @@ func (cluster *Cluster) MakeBatch(gateway int, alter func(shards [][]uint32), me
 		}
 	}
 	return cluster.MakeChildBatch(gateway, parent, alter, members...)
+}
+
+func getBundleHospital(gateway int, member *Workstation) identity.HospitalIndex {
+	return identity.GatewayIndex(gateway).GetBundleHospital(identity.HospitalIndex(member.Home.Index))
 }
 
 func (cluster *Cluster) findWorkstation(id uint32) *Workstation {
@@ -72,7 +77,7 @@ func (cluster *Cluster) MakeChildBatch(
 	commitment := &batch.Manifest.Commitment
 	*commitment = protocol.BatchCommitment{
 		Gateway:  identity.GatewayIndex(gateway),
-		Hospital: identity.HospitalIndex(members[0].Home.Index),
+		Hospital: getBundleHospital(gateway, members[0]),
 		Parent:   parent.Subject,
 	}
 	for _, member := range members {

@@ -21,9 +21,9 @@ const (
 	modelBytes         = 20_000_000
 	shardBytes         = modelBytes / threshold
 	fastLink, slowLink = 125_000_000, 12_500_000
-	// maxHeadCount allows each validator outside the connected quorum its own chain, and those of remote hospitals or
-	// its standby.
-	maxHeadCount = (validatorCount - quorum) * (1 + round.MaxRemoteChainCount)
+	// maxHeadCount allows each validator outside the connected quorum its own chain, its remote one, and that of its
+	// standby.
+	maxHeadCount = (validatorCount - quorum) * (round.ChainsPerValidator + 1)
 )
 
 // boundTerms holds the terms G, L, Q, R, X and U of docs/guarantees.md.

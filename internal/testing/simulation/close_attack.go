@@ -108,14 +108,14 @@ func (attacker *closeAttacker) isVictim(key identity.PublicKey) bool {
 func (current *participation) startLateChain(actor *actor) {
 	first := slices.IndexFunc(actor.workstations, func(other *workstation) bool { return other.home == current.home })
 	rank := current.id - first
-	if rank > round.MaxRemoteChainCount {
+	if rank >= round.ChainsPerValidator {
 		return
 	}
 	actor.sleep(time.Duration(actor.schedule.Settings.SubmitTimeout) - lateUploadLead)
 	gateway := (current.home.index + rank) % identity.GetFaultLimit(len(actor.validators))
 	opened := actor.connect(&current.client, actor.validators[gateway], noTimeout)
 	response := current.uploadUpdate(opened)
-	// A gateway receives one remote hospital at a time.
+	// A gateway refuses a remote upload while its link is busy.
 	for response.Refusal != nil && response.Refusal.Code == protocol.RefusalUnavailable && opened.isAlive() {
 		response = current.uploadUpdate(opened)
 	}

@@ -35,12 +35,12 @@ func TestWorstAdversaryStaysInsideTheCloseBound(t *testing.T) {
 		attacker := &schedule.Hospitals[index]
 		attacker.DelaysClose = true
 		attacker.LinkBytesPerSecond = 0
-		attacker.WorkstationCount = 2 + round.MaxRemoteChainCount
+		attacker.WorkstationCount = 1 + round.ChainsPerValidator
 		// A third each serve no shard, wrong shards, and slow shards beside a flood.
 		sources := []scenario.ValidatorFaultKind{scenario.WithholdData, scenario.CorruptData, scenario.Flood}
 		attacker.Behaviors = []scenario.ValidatorFaultKind{scenario.BadShares, sources[index%3]}
 	}
-	const headCount = faultLimit * (1 + round.MaxRemoteChainCount)
+	const headCount = faultLimit * round.ChainsPerValidator
 	// The simulator gives computation no time, and its floods do not fill the ledger quota.
 	terms := computeBoundTerms(bytesPerSecond, headCount)
 	terms.quota = 0

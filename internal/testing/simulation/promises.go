@@ -63,8 +63,11 @@ func (world *world) computeBounds() bounds {
 	schedule := world.schedule
 	validatorCount := world.history.getCurrentRound().hospitalCount
 	threshold := identity.GetFaultLimit(validatorCount) + 1
-	headCount := (validatorCount - identity.GetQuorum(validatorCount)) * (1 + round.MaxRemoteChainCount)
-	headCount += len(schedule.Members)
+	chainCount := round.ChainsPerValidator
+	if slices.ContainsFunc(schedule.Hospitals, func(hospital Hospital) bool { return hospital.Standby != nil }) {
+		chainCount++
+	}
+	headCount := (validatorCount-identity.GetQuorum(validatorCount))*chainCount + len(schedule.Members)
 	modelBytes := field.ElementSize * world.getUpdateLength() * max(1, schedule.BodyScale)
 	computeTransferTime := func(sizeBytes int) time.Duration {
 		if rate := schedule.getSlowestLink(); rate > 0 {

@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/layerproof"
+)
+
+// The workstations of all remote hospitals share one chain, whose slots are rationed like those of the own hospital.
+// So no pattern of arrivals exhausts it before the deadline. This file keeps faulty hospitals from invalidating the
+// others' batches without limit, and splits the batches of a round with two mask layers (journal/remote-chain.md).
+
+// suspicion is the costliest failure that the workstations of a remote hospital have caused in a phase.
+type suspicion uint8
+
+const (
+	suspicionNone suspicion = iota
+	// suspicionDraft cost the chain time, and suspicionDelivery also one of its limited deliveries.
+	suspicionDraft
+	suspicionDelivery
+)
+
+// remoteFailures describes the remote batches that have ended without being accepted.
+type remoteFailures struct {
+	suspicions map[identity.HospitalIndex]suspicion
+	// consecutiveCount counts those since the last accepted batch, and deliveredCount all that validators have charged.
+	consecutiveCount, deliveredCount int
+}
+
+func newRemoteFailures() remoteFailures {
+	return remoteFailures{suspicions: map[identity.HospitalIndex]suspicion{}}
+}
+
+// recordRemoteFailure is called for each bundle that is about to end.
+func (list *bundleList) recordRemoteFailure(sealed *bundle) {
+	ended, isBatch := sealed.content.(*batch)
+	if !isBatch || !list.isRemote(sealed.hospital) || list.Progress.GetVerdict(ended.digest) == round.VerdictAccepted {
+		return
+	}
+	failures := &list.remote
+	failures.consecutiveCount++
+	if sealed.isDelivered() {
+		failures.deliveredCount++
+	}
+	for _, member := range sealed.members {
+		switch isCreditedElsewhere := list.isFinalized(member); {
+		case isCreditedElsewhere && sealed.isDelivered():
+			failures.suspicions[member.home] = suspicionDelivery
+		case isCreditedElsewhere || member.state != memberSealed:
+			failures.suspicions[member.home] = max(suspicionDraft, failures.suspicions[member.home])
+		}
+	}
+}
+
+// isExcluded reports whether the hospital of member has had a remote batch rejected, and the deliveries that are left
+// are needed for one rejection by each other faulty hospital.
+func (slots *slotCounter) isExcluded(member *Member) bool {
+	failures := &slots.bundles.remote
+	if failures.suspicions[member.home] != suspicionDelivery {
+		return false
+	}
+	spareCount := slots.getAccount(member.hospital).CountSpareDeliveries(slots.Round) - failures.deliveredCount
+	return spareCount < slots.Round.Committee.GetThreshold()
+}
+
+// selectRemoteMembers returns those of ready, which is not empty, that the next remote batch takes.
+func (sealer *sealer) selectRemoteMembers(ready []*Member) []*Member {
+	failures := &sealer.bundles.remote
+	isSuspect := func(member *Member) bool { return failures.suspicions[member.home] != suspicionNone }
+	// An honest hospital can be a suspect too, so its members are left out only while another slot remains for them.
+	if failures.consecutiveCount >= maxFailureCount && sealer.slots.countFreeSlots(identity.RemoteHospitals) > 1 {
+		if others := slices.DeleteFunc(slices.Clone(ready), isSuspect); len(others) > 0 {
+			ready = others
+		}
+	}
+	if !sealer.Roster.HasTwoLayers() {
+		return ready
+	}
+	var selected []*Member
+	var totalBudget uint64
+	for _, member := range ready {
+		position, _ := sealer.Roster.FindPosition(member.workstation)
+		if budget := sealer.Roster.GetMemberBudget(position); totalBudget+budget <= layerproof.MaxBatchBudget {
+			totalBudget += budget
+			selected = append(selected, member)
+		}
+	}
+	return selected
+}
+
+// remoteBatchEstimate caches the number of batches that missingCount remote workstations need.
+type remoteBatchEstimate struct{ missingCount, batchCount int }
+
+// countReservedRemoteSlots returns how many remote slots besides the last one are kept for the deadline: one for the
+// suspects, and with two mask layers those that the budgets of all missing remote workstations would fill.
+func (sealer *sealer) countReservedRemoteSlots() int {
+	if !sealer.Roster.HasTwoLayers() {
+		return 1
+	}
+	estimate := &sealer.remoteBatches
+	if missingCount := sealer.countMissing(identity.RemoteHospitals); missingCount != estimate.missingCount {
+		*estimate = remoteBatchEstimate{missingCount, sealer.countBatchesOfMissingMembers()}
+	}
+	return estimate.batchCount
+}
+
+func (sealer *sealer) countBatchesOfMissingMembers() int {
+	batchCount := 1
+	var totalBudget uint64
+	for position, member := range sealer.Roster.Members {
+		if !sealer.mayFailOver(member.Hospital) ||
+			sealer.Progress.HasCompleted(protocol.PhaseSubmit, member.Workstation) {
+			continue
+		}
+		budget := sealer.Roster.GetMemberBudget(position)
+		totalBudget += budget
+		if totalBudget > layerproof.MaxBatchBudget {
+			batchCount++
+			totalBudget = budget
+		}
+	}
+	return batchCount
+}
+
+// mayFailOver reports whether the gateway takes the workstations of hospital as remote ones.
+func (environment *environment) mayFailOver(hospital identity.HospitalIndex) bool {
+	return environment.isRemote(hospital) && environment.Round.Committee.HasValidator(hospital)
+}
+
+// countMissing is Progress.CountMissing for the own hospital or for identity.RemoteHospitals.
+func (environment *environment) countMissing(hospital identity.HospitalIndex) (missingCount int) {
+	if !environment.isRemote(hospital) {
+		return environment.Progress.CountMissing(hospital)
+	}
+	for other := range identity.HospitalIndex(len(environment.Round.Committee.Keys)) {
+		if environment.mayFailOver(other) {
+			missingCount += environment.Progress.CountMissing(other)
+		}
+	}
+	return missingCount
+}
+
+// countMissingOfOtherHomes counts the missing workstations of the remote hospitals that have no member at the gateway.
+func (list *memberList) countMissingOfOtherHomes() int {
+	missingCount := list.countMissing(identity.RemoteHospitals)
+	isCounted := map[identity.HospitalIndex]bool{list.Hospital: true}
+	for _, member := range list.admitted {
+		if !isCounted[member.home] {
+			isCounted[member.home] = true
+			missingCount -= list.Progress.CountMissing(member.home)
+		}
+	}
+	return missingCount
+}
