@@ -41,6 +41,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Mask expansion](mask-expansion.md) | |
 | [Erasure code, fingerprints and field kernels](erasure-code-kernels.md) | |
 | [The hash of updates and shards](bulk-hash.md) | |
+| [The connectivity rule](connectivity-rule.md) | |
 
 ## Models and investigations
 

@@ -56,6 +56,9 @@ func (roster *Roster) NewGraph(rosterDigest, modelDigest wire.Digest) *mask.Grap
 	if !roster.HasRandomRing {
 		graph.SortRingBySize()
 	}
+	if !roster.HasInternalEdges {
+		graph.RemoveInternalEdges()
+	}
 	if roster.HasTwoLayers() {
 		var publicKeys []escrow.Point
 		for keys := range slices.Chunk(roster.LayerKeys, layerKeysLength) {

@@ -75,6 +75,8 @@ type Roster struct {
 	GuiltyHospitals []string `cbor:",omitempty"`
 	// HasRandomRing is set from protocol 4 on if there are member hospitals, without which the graph has no ring.
 	HasRandomRing bool `cbor:",omitempty"`
+	// HasInternalEdges is set from protocol 5 on, whose graph also has edges within each hospital.
+	HasInternalEdges bool `cbor:",omitempty"`
 	// WeightFloor is the weight of the positions in RaisedMembers, whose sample counts are below it.
 	WeightFloor   uint32 `cbor:",omitempty"`
 	RaisedMembers Bitmap `cbor:",omitempty"`

@@ -13,7 +13,7 @@ import (
 const coverMargin = 8
 
 // checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
-// remains without any f must have enough survivors, enough of comparable weight, and none that they could isolate.
+// remains without any f must have enough survivors, enough of comparable weight, and no part that they could unmask.
 func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, action string) error {
 	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
 	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
@@ -42,6 +42,13 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 	if position, hospitalCount, isFound := roster.Graph.FindIsolated(isSurvivor, expected); isFound {
 		return fmt.Errorf("%s has neighbors that %s in %d other hospitals, expected at least %d",
 			state.Membership.Workstations[roster.Members[position].Workstation].Name, action, hospitalCount, expected)
+	}
+	if !roster.HasInternalEdges {
+		return nil
+	}
+	if position, isFound := roster.Graph.FindSeparable(isSurvivor, faultLimit); isFound {
+		return fmt.Errorf("the masks of the workstations that %s might not connect %s to the others without %d hospitals",
+			action, state.Membership.Workstations[roster.Members[position].Workstation].Name, faultLimit)
 	}
 	return nil
 }

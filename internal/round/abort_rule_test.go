@@ -24,7 +24,8 @@ func newSizedFixture(enrolledCounts []int) *fixture {
 			members.Workstations = append(members.Workstations, membership.Workstation{Hospital: name})
 		}
 	}
-	snapshot, _ := round.NewGenesisSnapshot(&membership.Genesis{Charter: membership.Charter{Membership: members}})
+	charter := membership.Charter{Version: membership.GenesisVersion, Membership: members}
+	snapshot, _ := round.NewGenesisSnapshot(&membership.Genesis{Charter: charter})
 	state, _ := round.Open(snapshot)
 	return &fixture{State: state}
 }

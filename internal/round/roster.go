@@ -64,6 +64,7 @@ func (state *State) sealRoster() {
 	roster.Domain = state.Domain
 	roster.ValidatorCount = len(state.Committee.Keys)
 	roster.HasRandomRing = !state.Snapshot.IsProtocol3() && len(state.Membership.Hospitals) > roster.ValidatorCount
+	roster.HasInternalEdges = !state.Snapshot.IsBeforeProtocol5()
 	roster.parameterCount = state.Layout.ParameterCount
 	var sampleCount uint64
 	for position, workstation := range slices.Sorted(maps.Keys(state.CheckIns)) {

@@ -1,16 +1,13 @@
 // Package mask derives a round's neighbor graph and the mask terms that cancel in the sum of its updates.
 //
-// A workstation adds a self mask and, for each neighbor, a pair mask that the neighbor subtracts. Neighbors are always
-// in different hospitals. The sum of the credited masked updates and the unmasking terms is exactly the sum
-// of the credited updates. A second mask layer adds another pair mask on each edge, from independent keys.
+// A workstation adds a self mask and, for each neighbor, a pair mask that the neighbor subtracts. The sum of the
+// credited masked updates and the unmasking terms is exactly the sum of the credited updates.
+// A second mask layer adds another pair mask on each edge, from independent keys.
 // The package has no I/O or clock.
 package mask
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
@@ -18,8 +15,12 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// targetDegree is the least number of neighbors of a member, if the other hospitals are large enough.
+// targetDegree is the least number of a member's neighbors in other hospitals, if those are large enough.
 const targetDegree = 48
+
+// internalDegree is the number of a member's neighbors in its own hospital, if that is large enough. A hospital's
+// credited members then stay connected unless 8 consecutive ones on its ring drop out, twice.
+const internalDegree = 16
 
 // minHospitalDegree is the number of hospitals that are adjacent to each one on a roster with more than that. It keeps
 // aborts by chance as rare as in a consortium of 60 validators and no members.
@@ -45,6 +46,8 @@ type Graph struct {
 	// indexes of hospitals, and each is adjacent to the degree/2 nearest on either side.
 	degree int
 	ring   []int32
+	// internalDegree is 0 before protocol 5.
+	internalDegree int
 }
 
 type hospital struct {
@@ -57,10 +60,11 @@ type hospital struct {
 // The edges depend on all arguments but modelDigest; the masks depend on that too.
 func NewGraph(domain wire.Domain, rosterDigest, modelDigest wire.Digest, members []Member, validatorCount int) *Graph {
 	graph := &Graph{
-		context:   Context{Domain: domain, Roster: rosterDigest, Model: modelDigest},
-		edgeSeed:  domain.Hash("neighbor-graph", rosterDigest),
-		members:   members,
-		hospitals: groupByHospital(members),
+		context:        Context{Domain: domain, Roster: rosterDigest, Model: modelDigest},
+		edgeSeed:       domain.Hash("neighbor-graph", rosterDigest),
+		members:        members,
+		hospitals:      groupByHospital(members),
+		internalDegree: internalDegree,
 	}
 	// With a degree of at least n, any f hospitals leave each other one n−f adjacent hospitals, which exceeds the
 	// abort rule's minimum. That holds for every order, so a hospital gains nothing by choosing the roster's digest.
@@ -82,6 +86,9 @@ func (graph *Graph) shuffleHospitals() []int32 {
 	walker.generator.Seed(graph.context.Domain.Hash("hospital-ring", graph.context.Roster))
 	return walker.shufflePositions(nil, indexes)
 }
+
+// RemoveInternalEdges gives a new graph the edges of protocols 1 to 4, whose stored blocks need them to replay.
+func (graph *Graph) RemoveInternalEdges() { graph.internalDegree = 0 }
 
 // SortRingBySize gives a new graph the ring of protocol 3, whose stored blocks need it to replay.
 func (graph *Graph) SortRingBySize() {
@@ -154,14 +161,16 @@ func (graph *Graph) ListNeighbors(position int) []int {
 	ownIndex := graph.findHospital(position)
 	var neighbors []int
 	walker := edgeWalker{graph: graph}
+	addNeighbor := func(first, second int) {
+		if first == position {
+			neighbors = append(neighbors, second)
+		} else if second == position {
+			neighbors = append(neighbors, first)
+		}
+	}
+	walker.visitHospitalEdges(ownIndex, addNeighbor)
 	for _, otherIndex := range graph.listAdjacentHospitals(ownIndex) {
-		walker.visitPairEdges(min(ownIndex, otherIndex), max(ownIndex, otherIndex), func(first, second int) {
-			if first == position {
-				neighbors = append(neighbors, second)
-			} else if second == position {
-				neighbors = append(neighbors, first)
-			}
-		})
+		walker.visitPairEdges(min(ownIndex, otherIndex), max(ownIndex, otherIndex), addNeighbor)
 	}
 	slices.Sort(neighbors)
 	return neighbors
@@ -180,7 +189,7 @@ func (graph *Graph) findHospital(position int) int {
 }
 
 // FindIsolated returns the first credited member that has credited neighbors in fewer than minNeighborHospitals
-// hospitals, and the number of those hospitals. If there is one, no share of the round may be released.
+// other hospitals, and the number of those. If there is one, no share of the round may be released.
 // isCredited has one element for each position.
 func (graph *Graph) FindIsolated(
 	isCredited []bool, minNeighborHospitals int,
@@ -194,7 +203,7 @@ func (graph *Graph) FindIsolated(
 			hospitalCounts[position]++
 		}
 	}
-	graph.visitEdges(func(first, second int) {
+	graph.visitExternalEdges(func(first, second int) {
 		if isCredited[first] && isCredited[second] {
 			countNeighbor(first, second)
 			countNeighbor(second, first)
@@ -206,63 +215,4 @@ func (graph *Graph) FindIsolated(
 		}
 	}
 	return 0, 0, false
-}
-
-// visitEdges calls visit once for each edge, one pair of hospitals after another.
-func (graph *Graph) visitEdges(visit func(first, second int)) {
-	walker := edgeWalker{graph: graph}
-	for higherIndex := range graph.hospitals {
-		for _, lowerIndex := range graph.listAdjacentHospitals(higherIndex) {
-			if lowerIndex < higherIndex {
-				walker.visitPairEdges(lowerIndex, higherIndex, visit)
-			}
-		}
-	}
-}
-
-// edgeWalker holds the buffers that one goroutine reuses between pairs of hospitals.
-type edgeWalker struct {
-	graph           *Graph
-	generator       rand.ChaCha8
-	larger, smaller []int32
-}
-
-// visitPairEdges calls visit for each edge between two hospitals. Both are shuffled; member i of the larger one is
-// then joined to pairDegree consecutive members of the smaller one, from index ⌊i·len(smaller)/len(larger)⌋,
-// cyclically. Within each of the two hospitals, degrees differ by at most one.
-func (walker *edgeWalker) visitPairEdges(lowerIndex, higherIndex int, visit func(first, second int)) {
-	graph := walker.graph
-	larger, smaller := graph.hospitals[lowerIndex], graph.hospitals[higherIndex]
-	pairSeed := graph.edgeSeed
-	binary.BigEndian.PutUint16(pairSeed[0:], uint16(larger.id))
-	binary.BigEndian.PutUint16(pairSeed[2:], uint16(smaller.id))
-	walker.generator.Seed(pairSeed)
-	if len(larger.positions) < len(smaller.positions) {
-		larger, smaller = smaller, larger
-	}
-	walker.larger = walker.shufflePositions(walker.larger, larger.positions)
-	walker.smaller = walker.shufflePositions(walker.smaller, smaller.positions)
-
-	pairDegree := graph.getPairDegree(len(walker.smaller))
-	walker.smaller = append(walker.smaller, walker.smaller[:pairDegree]...) // Unrolls the cycle.
-	start, remainder := 0, 0
-	for _, position := range walker.larger {
-		for _, neighbor := range walker.smaller[start : start+pairDegree] {
-			visit(int(position), int(neighbor))
-		}
-		if remainder += len(smaller.positions); remainder >= len(larger.positions) {
-			start, remainder = start+1, remainder-len(larger.positions)
-		}
-	}
-}
-
-// shufflePositions returns a permutation of positions in the storage of buffer. The permutation is part of the
-// protocol, so it depends on the specified ChaCha8 stream only and not on the algorithm of rand.Shuffle.
-func (walker *edgeWalker) shufflePositions(buffer, positions []int32) []int32 {
-	buffer = append(buffer[:0], positions...)
-	for index := 1; index < len(buffer); index++ {
-		other, _ := bits.Mul64(walker.generator.Uint64(), uint64(index+1))
-		buffer[index], buffer[other] = buffer[other], buffer[index]
-	}
-	return buffer
 }

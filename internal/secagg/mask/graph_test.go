@@ -83,8 +83,8 @@ func TestGraphIsSymmetricAndBalanced(t *testing.T) {
 		for pair, degrees := range pairDegrees {
 			lowest, highest := slices.Min(degrees), slices.Max(degrees)
 			if pair[0] == pair[1] {
-				if highest != 0 {
-					t.Fatalf("hospital %d has an internal edge", pair[0])
+				if expected := min(16, sizes[pair[0]]-1); lowest != expected || highest != expected {
+					t.Fatalf("hospital %d: internal degrees from %d to %d, expected %d", pair[0], lowest, highest, expected)
 				}
 			} else if expected := min(int(math.Ceil(48/float64(len(sizes)-1))), sizes[pair[1]]); lowest < expected ||
 				highest > lowest+1 {
@@ -98,8 +98,8 @@ func TestGraphIsSymmetricAndBalanced(t *testing.T) {
 func TestEdgesDependOnRosterAndRoundOnly(t *testing.T) {
 	members := newMembers(equalSizes)
 	expected := newTestGraph(members).ListNeighbors(0)
-	if len(expected) != 59 {
-		t.Errorf("degree=%d, expected 59", len(expected))
+	if len(expected) != 59+16 {
+		t.Errorf("degree=%d, expected 75", len(expected))
 	}
 	if !slices.Equal(NewGraph(testDomain, testRosterDigest, wire.Digest{}, members, 60).ListNeighbors(0), expected) {
 		t.Error("the neighbors depend on the model digest")
@@ -128,7 +128,7 @@ func TestFindIsolatedMatchesNeighborLists(t *testing.T) {
 		for position := range members {
 			hospitals := make(map[identity.HospitalIndex]bool)
 			for _, neighbor := range graph.ListNeighbors(position) {
-				if isCredited[neighbor] {
+				if isCredited[neighbor] && members[neighbor].Hospital != members[position].Hospital {
 					hospitals[members[neighbor].Hospital] = true
 				}
 			}

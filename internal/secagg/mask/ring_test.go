@@ -51,7 +51,8 @@ func TestRingGivesEachWorkstationABoundedNumberOfAdjacentHospitals(t *testing.T)
 		})
 		for position, neighbors := range ring.neighbors {
 			hospitals := ring.collectHospitals(neighbors)
-			if len(hospitals) != expected || hospitals[ring.members[position].Hospital] {
+			delete(hospitals, ring.members[position].Hospital)
+			if len(hospitals) != expected {
 				t.Fatalf("position %d has neighbors in %d hospitals, expected %d others",
 					position, len(hospitals), expected)
 			}
@@ -73,7 +74,7 @@ func TestRingOfProtocol3JoinsHospitalsOfSimilarSizes(t *testing.T) {
 	graph := NewGraph(testDomain, wire.Digest{}, testModelDigest, newMembers(sizes), 60)
 	graph.SortRingBySize()
 	edgeCount := 0
-	graph.visitEdges(func(int, int) { edgeCount++ })
+	graph.visitExternalEdges(func(int, int) { edgeCount++ })
 	if meanDegree := 2 * edgeCount / len(graph.members); meanDegree > maxMeanDegree {
 		t.Errorf("the mean degree is %d, expected at most %d", meanDegree, maxMeanDegree)
 	}
@@ -149,7 +150,7 @@ func TestRandomRingOfUnevenHospitalsHasABoundedMeanDegree(t *testing.T) {
 	}
 	graph := NewGraph(testDomain, wire.Digest{}, testModelDigest, newMembers(sizes), 60)
 	edgeCount := 0
-	graph.visitEdges(func(int, int) { edgeCount++ })
+	graph.visitExternalEdges(func(int, int) { edgeCount++ })
 	if meanDegree := 2 * edgeCount / len(graph.members); meanDegree > 80 {
 		t.Errorf("the mean degree is %d, expected at most 80", meanDegree)
 	}

@@ -21,6 +21,18 @@ var privacyBugs = []bug{{
 		"round.TestIsolatedWorkstationAbortsARoundWithEnoughSurvivors",
 	},
 }, {
+	name: "no connectivity rule", file: "round/abort_rule.go",
+	original: "FindSeparable(isSurvivor, faultLimit)", replacement: "FindSeparable(isSurvivor, 0)",
+	detectors: []string{"round.TestCoalitionCannotUnmaskAPartOfTheSum"},
+}, {
+	name: "f paths join a group", file: "secagg/mask/connectivity.go",
+	original: "(next, joined, faultLimit+1)", replacement: "(next, joined, faultLimit)",
+	detectors: []string{"secagg/mask.TestFindSeparableIsExactOnARingOfWholeHospitals"},
+}, {
+	name: "paths share a hospital", file: "secagg/mask/connectivity.go",
+	original: "!groups[to].isLargest || isVisited[to]", replacement: "isVisited[to]",
+	detectors: []string{"secagg/mask.TestFindSeparableMatchesTheRemovalOfAnyTwoHospitals"},
+}, {
 	name: "encryption context omits the workstation", file: "secagg/escrow/encryption.go",
 	original: `"share-encryption", workstation, commitments`, replacement: `"share-encryption", commitments`,
 	detectors: []string{"testing/privacy.TestCopiedCiphertexts"},

@@ -161,6 +161,8 @@ func TestChosenDropoutsAroundAVictim(t *testing.T) {
 			attacker.addScalar(attacker.repeatDeal(workstation, workstation.ID).Secrets[escrow.MaskKey])
 		}
 		victimHospital := attacker.Workstations[len(attacker.Workstations)-workstationsPerHospital:]
+		// The coalition also has the key of the victim's colleague, so that only the neighbor rule stops it.
+		attacker.addScalar(attacker.repeatDeal(victimHospital[0], victimHospital[0].ID).Secrets[escrow.MaskKey])
 		attacker.Upload(slices.Concat(accomplices, victimHospital)...)
 		attacker.WaitForResult(victim)
 		return attacker.canUnmask(victim, roster, victim.Update.GetVector())

@@ -63,7 +63,9 @@ func TestMembersCountTowardTheCoalitionAroundAVictim(t *testing.T) {
 		}
 		attacker.Upload(credited[0]...)
 		attacker.WaitForResult(credited[0][0])
+		// The coalition also has the secrets of the victim's colleague, so that only the neighbor rule stops it.
 		attacker.addMembers(credited[2:])
+		attacker.addScalar(attacker.repeatDeal(credited[1][1], credited[1][1].ID).Secrets[escrow.MaskKey])
 		victim := credited[1][0]
 		return attacker.canUnmask(victim, roster, victim.Update.GetVector())
 	})
