@@ -65,6 +65,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 |---|---|
 | [The workstation agent and its trainers](workstation-agent.md) | One message for both Flower APIs, by [library-assumptions.md](library-assumptions.md); tasks for a late trainer, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
+| [A trainer's views, signals and processes, and a model's ties, dtypes and shards](trainer-views-signals-and-ties.md) | |
 | [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md) |
 | [The light gateway](light-gateway.md) | |
 | [Member hospitals](member-hospitals.md) | |
@@ -225,7 +226,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`encryption apply` on a key directory skipped the validator's lock](bug-encryption-of-a-key-directory-skipped-the-lock.md) | |
 | [Enrolling a cumulative list restored a revoked key](bug-enrollment-restores-revoked-key.md) | |
 | [An enrollment undid a revocation that was waiting](bug-enrollment-undoes-a-waiting-revocation.md) | |
-| [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | |
+| [`run_trainer` took an event loop's signals](bug-event-loop-loses-signals.md) | The fix, by [trainer-views-signals-and-ties.md](trainer-views-signals-and-ties.md) |
 | [Faulty members could evict the shard that a restarted gateway fetched](bug-evicted-shard.md) | |
 | [The examples' check of the noise had been loosened](bug-examples-test-was-loosened.md) | |
 | [An expired share key ended the first round after a restart](bug-expired-key-ends-the-first-round.md) | |
@@ -472,7 +473,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
 | [After the upgrade, audits needed the archived segments](bug-upgrade-needs-archived-segments.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
-| [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | |
+| [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | The fix, by [trainer-views-signals-and-ties.md](trainer-views-signals-and-ties.md) |
 | [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
 | [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | The cost for large sites, by [the exemption of populations](bug-dominant-direction-noise-on-populations.md) |
 | [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | |

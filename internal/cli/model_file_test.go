@@ -26,7 +26,8 @@ func encodeNamedVectors(t testing.TB, metadata map[string]string, names ...strin
 
 // encodeHeaderOnly returns the start of a file with one large tensor, whose data is missing.
 func encodeHeaderOnly(t *testing.T, name string, elementCount int) string {
-	layout, err := safetensors.NewLayout([]safetensors.Tensor{{Name: name, DType: "F32", Shape: []int{elementCount}}}, nil)
+	tensor := safetensors.Tensor{Name: name, DType: "F32", Shape: []int{elementCount}}
+	layout, err := safetensors.NewLayout([]safetensors.Tensor{tensor}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,10 +45,12 @@ func writeCheckpoint(t *testing.T, files map[string]string) (directory string) {
 }
 
 func TestIndexOfShardsGivesTheWholeModel(t *testing.T) {
+	whole := encodeNamedVectors(t, map[string]string{"b.weight": "a.weight"}, "a.weight", "a.bias", "head.weight")
+	first := encodeNamedVectors(t, map[string]string{"format": "pt"}, "a.weight", "a.bias")
 	directory := writeCheckpoint(t, map[string]string{
-		"first":                            encodeNamedVectors(t, map[string]string{"format": "pt"}, "a.weight", "a.bias"),
+		"first":                            first,
 		"second":                           encodeNamedVectors(t, nil, "head.weight"),
-		"model-00001-of-00001.safetensors": encodeNamedVectors(t, map[string]string{"b.weight": "a.weight"}, "a.weight", "a.bias", "head.weight"),
+		"model-00001-of-00001.safetensors": whole,
 		"model.safetensors.index.fp16.json": `{"metadata": {"total_size": 12, "b.weight": "a.weight"},
 			"weight_map": {"a.weight": "first", "a.bias": "first", "head.weight": "second"}}`,
 	})

@@ -10,7 +10,8 @@ import (
 func TestCanonicalHeaderIsFrozen(t *testing.T) {
 	const name = "<&>\"\\\b\f\n\x00\x7f\u2028é\U0002ebf0"
 	ties := map[string]string{TiedKey: `{"z<": "a"}`}
-	manifest, file := inferModel(buildFile(ties, newF32(name, 1), newF32("a", 2), newF32("\uffff"), newF32("\U00010000")))
+	manifest, file := inferModel(
+		buildFile(ties, newF32(name, 1), newF32("a", 2), newF32("\uffff"), newF32("\U00010000")))
 	for expected, file := range map[string][]byte{
 		"56cb3032a5957179fef439cacbf77e207298ac5d6bc4ab7e448a9f1d7386c4ff": requireValue(
 			(&Manifest{Tensors: manifest.Tensors}).Canonicalize(file)),

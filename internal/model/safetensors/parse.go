@@ -33,14 +33,11 @@ type headerEntry struct {
 
 // Parse validates data and returns its tensors, whose Data fields alias data.
 func Parse(data []byte) (*File, error) {
-	header, body, err := splitHeader(data)
+	file, entries, err := parseEntries(data)
 	if err != nil {
 		return nil, err
 	}
-	file, entries, err := parseHeader(header)
-	if err != nil {
-		return nil, fmt.Errorf("invalid safetensors header: %w", err)
-	}
+	body := data[GetHeaderEnd(data):]
 	slices.SortStableFunc(entries, func(left, right headerEntry) int {
 		return cmp.Or(left.start-right.start, left.end-right.end, cmp.Compare(left.tensor.Name, right.tensor.Name))
 	})
@@ -78,21 +75,27 @@ func GetHeaderEnd(start []byte) int {
 
 // ParseHeader returns the metadata and the tensors, without their Data, of a file that begins with start.
 func ParseHeader(start []byte) (*File, error) {
-	header, _, err := splitHeader(start)
-	if err != nil {
-		return nil, err
-	}
-	file, entries, err := parseHeader(header)
-	if err != nil {
-		return nil, fmt.Errorf("invalid safetensors header: %w", err)
-	}
+	file, entries, err := parseEntries(start)
 	for _, entry := range entries {
 		file.Tensors = append(file.Tensors, entry.tensor)
 	}
-	return file, nil
+	return file, err
 }
 
-func splitHeader(data []byte) (header, body []byte, err error) {
+// parseEntries returns the metadata and the entries of the header with which data starts.
+func parseEntries(data []byte) (*File, []headerEntry, error) {
+	header, err := findHeader(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, entries, err := parseHeader(header)
+	if err != nil {
+		return nil, nil, fmt.Errorf("invalid safetensors header: %w", err)
+	}
+	return file, entries, nil
+}
+
+func findHeader(data []byte) ([]byte, error) {
 	headerSize := uint64(0)
 	if len(data) >= prefixSize {
 		headerSize = binary.LittleEndian.Uint64(data)
@@ -103,25 +106,24 @@ func splitHeader(data []byte) (header, body []byte, err error) {
 	if hasForeignStart || headerSize > MaxHeaderSize {
 		for _, format := range foreignFormats {
 			if bytes.HasPrefix(data, []byte(format.signature)) {
-				return nil, nil, fmt.Errorf("not a safetensors file: it is %s; save the model with the safetensors "+
-					"library",
-					format.description)
+				return nil, fmt.Errorf("not a safetensors file: it is %s; save the model with the safetensors "+
+					"library", format.description)
 			}
 		}
 	}
 	switch {
 	case len(data) < prefixSize:
-		return nil, nil, fmt.Errorf("truncated file: %d bytes, expected at least %d", len(data), prefixSize)
+		return nil, fmt.Errorf("truncated file: %d bytes, expected at least %d", len(data), prefixSize)
 	case headerSize > MaxHeaderSize:
-		return nil, nil, fmt.Errorf("not a safetensors file: header size %d exceeds %d bytes",
+		return nil, fmt.Errorf("not a safetensors file: header size %d exceeds %d bytes",
 			headerSize, MaxHeaderSize)
 	case hasForeignStart || headerSize == 0:
-		return nil, nil, errors.New("not a safetensors file: the header does not start with '{'")
+		return nil, errors.New("not a safetensors file: the header does not start with '{'")
 	case int(headerSize) > len(data)-prefixSize:
-		return nil, nil, fmt.Errorf("truncated file: header size is %d, but %d bytes follow",
+		return nil, fmt.Errorf("truncated file: header size is %d, but %d bytes follow",
 			headerSize, len(data)-prefixSize)
 	}
-	return data[prefixSize : prefixSize+headerSize], data[prefixSize+headerSize:], nil
+	return data[prefixSize : prefixSize+headerSize], nil
 }
 
 func parseHeader(header []byte) (*File, []headerEntry, error) {
