@@ -131,7 +131,7 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		}
 		if manifest := proposal.Change.Manifest; manifest != nil {
 			fmt.Fprintln(table)
-			modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model}.writeTable(table)
+			modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model, nil}.writeTable(table)
 			writeManifestDifferences(table, description.ManifestDifferences)
 		}
 	}}, err

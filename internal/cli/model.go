@@ -2,58 +2,17 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/wire"
 )
 
 func newModelCommand() *cobra.Command {
 	return newGroupCommand("model", "Plot and export global models, and examine safetensors models and updates",
 		newModelListCommand(), newModelHistoryCommand(), newModelExportCommand(),
 		newModelInspectCommand(), newModelCheckCommand())
-}
-
-// modelDescription is the output of "model inspect".
-type modelDescription struct {
-	*model.Manifest
-	ParameterCount int         `json:"averaged_parameter_count"`
-	Digest         wire.Digest `json:"model_digest"`
-}
-
-func newModelInspectCommand() *cobra.Command {
-	return configureReportCommand(&cobra.Command{
-		Use:   "inspect FILE",
-		Short: "List the tensors of a model with their default rules, or name what is wrong with the file",
-		Args:  cobra.ExactArgs(1),
-	}, func(arguments []string) (*report, error) {
-		manifest, canonicalFile, err := loadCanonicalModel(arguments[0], nil, model.InferOptions{})
-		if err != nil {
-			return nil, err
-		}
-		description := modelDescription{manifest, manifest.CountParameters(), wire.HashBytes(canonicalFile)}
-		return &report{description, description.writeTable}, nil
-	})
-}
-
-func (description modelDescription) writeTable(table io.Writer) {
-	fmt.Fprintln(table, "tensor\tdtype\tshape\telements\trule")
-	for _, spec := range description.Tensors {
-		rule := string(spec.Rule)
-		if spec.IsConstant {
-			rule += ", constant"
-		}
-		if spec.TiedTo != "" {
-			rule = fmt.Sprintf("tied to %q", spec.TiedTo)
-		}
-		tensor := spec.GetFileTensor()
-		fmt.Fprintf(table, "%q\t%s\t%v\t%d\t%s\n", spec.Name, tensor.DType, tensor.Shape, spec.CountElements(), rule)
-	}
-	fmt.Fprintf(table, "\n%d tensors, %d averaged parameters, model digest %s\n",
-		len(description.Tensors), description.ParameterCount, description.Digest)
 }
 
 // loadCanonicalModel reads the model at path. With a nil manifest it infers one under options.

@@ -66,7 +66,7 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 	if err != nil {
 		return nil, err
 	}
-	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxWorkstations))
+	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxTotalQuota))
 	// The first pass measures the norms, which set the limits of the second.
 	report := &updateReport{}
 	for range 2 {

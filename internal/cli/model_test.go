@@ -48,6 +48,23 @@ func TestModelInspectListsTensors(t *testing.T) {
 	}
 }
 
+// The limit is twice the level, and each of 4 workstations errs by less than one of 2²⁶ units. F32 adds 2⁻²³ at 2.
+func TestModelInspectPrintsErrorBounds(t *testing.T) {
+	path := writeFlatModel(t, 1, 0)
+	if output, err := runModelCommand("inspect", path); err != nil || !strings.Contains(output, "averaged  2.4e-07 ") {
+		t.Errorf("output is %q with error %v, expected the bound 2.4e-07", output, err)
+	}
+	output, err := runModelCommand("inspect", "--json", "--workstations=2400", "--update-norm=0.001", path)
+	var description modelDescription
+	if err != nil || json.Unmarshal([]byte(output), &description) != nil {
+		t.Fatalf("output is %q with error %v, expected a description", output, err)
+	}
+	if bound := description.Precision.ErrorBounds["parameters"]; math.Abs(bound.Settled/1.993e-7-1) > 0.001 ||
+		math.Abs(bound.Initial/7.159e-5-1) > 0.001 {
+		t.Errorf("bound is %+v, expected 1.993e-7 and 7.159e-5", bound)
+	}
+}
+
 func TestModelCheckReportsRangeAndNorm(t *testing.T) {
 	output, err := runModelCommand("check", "--json", writeFlatModel(t, 1, 0), writeFlatModel(t, 1.375, 0))
 	var report updateReport
@@ -75,6 +92,8 @@ func TestModelCommandsNameTheDefect(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"truncated":                        {"inspect", truncatedPath},
 		"NaN":                              {"inspect", nanPath},
+		"--workstations is 0":              {"inspect", "--workstations=0", validPath},
+		"--update-norm is NaN":             {"inspect", "--update-norm=nan", validPath},
 		"no such file":                     {"inspect", validPath + ".missing"},
 		truncatedPath:                      {"check", validPath, truncatedPath},
 		"index 3: value NaN is not finite": {"check", validPath, nanPath},

@@ -1,6 +1,10 @@
 package governance
 
-import "tavora.example/fedledger/internal/membership"
+import (
+	"cmp"
+
+	"tavora.example/fedledger/internal/membership"
+)
 
 // UseProtocol3Rules selects the earlier form of each rule that protocol 4 has changed.
 func (executor *Executor) UseProtocol3Rules() { executor.isProtocol3 = true }
@@ -30,7 +34,7 @@ func (executor *Executor) applyChange(
 	}
 	changed, err := executor.attachLargeManifest(change).applyTo(members)
 	if err == nil && !executor.isProtocol3 {
-		err = changed.CheckQuotaLimit(members)
+		err = cmp.Or(changed.CheckQuotaLimit(members), changed.CheckPrecision(members))
 	}
 	return changed, err
 }

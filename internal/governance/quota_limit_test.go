@@ -1,6 +1,11 @@
 package governance
 
-import "testing"
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/wire"
+)
 
 func TestQuotaBeyondOneGatewayIsRefusedAndAnExistingOneBlocksNothing(t *testing.T) {
 	newQuotaAction := func(quota int) Action {
@@ -20,4 +25,18 @@ func TestQuotaBeyondOneGatewayIsRefusedAndAnExistingOneBlocksNothing(t *testing.
 
 	ledger.executor.UseProtocol3Rules()
 	ledger.requireAccepted(0, newQuotaAction(8001))
+}
+
+func TestModelOrQuotaThatLeavesNoPrecisionIsRefused(t *testing.T) {
+	const cause = "the squared rounding error would be up to"
+	manifest := model.NewFlatManifest(100e6)
+	ledger := newTestLedger(t, 4)
+	ledger.members.Hospitals[0].Quota = 300
+	ledger.requireRefused(0, newProposeAction(Change{
+		Kind: SetModel, Model: wire.Digest{1}, Manifest: manifest, ManifestDigest: wire.HashBytes(wire.Encode(manifest)),
+	}), cause)
+
+	ledger.members.Manifest = *manifest
+	ledger.requireRefused(0, newProposeAction(Change{Kind: SetQuota, Name: "hospital-0", Quota: 301}), cause)
+	ledger.requireAccepted(0, newProposeAction(Change{Kind: SetQuota, Name: "hospital-0", Quota: 200}))
 }

@@ -2,10 +2,6 @@ package model
 
 import "tavora.example/fedledger/internal/model/safetensors"
 
-// maxVarianceRatio is the largest factor by which a variance falls in one round. The variances of a new network start
-// far too high, and at a ratio of 2 their lag cost 12 points of accuracy (journal/clipping-and-noise.md).
-const maxVarianceRatio = 4
-
 // TrainingState is a canonical file with the state of its server optimizer, which may be nil.
 type TrainingState struct {
 	Model, OptimizerState []byte
@@ -24,7 +20,7 @@ func (manifest *Manifest) ApplyAggregate(
 // updates. aggregate is the sum of those, credited their weight, and test the result of NewNormTest. An aggregate above
 // its budget is scaled down to it. Normalization statistics have no gradient, so they always move by the plain mean.
 //
-// A result beyond the range of its dtype saturates, and a variance stays positive and within maxVarianceRatio.
+// A result beyond the range of its dtype saturates, and a variance stays positive.
 // Refusing such a result instead would let one workstation block the model with an update within its budget.
 //
 // It returns current itself and false if the test failed, or if an argument does not match the manifest. It never
@@ -41,7 +37,8 @@ func (manifest *Manifest) ApplyOptimizer(
 		len(aggregate) != manifest.GetUpdateLength(encoding.Metrics) {
 		return current, false
 	}
-	scale := encoding.getScale(credited, len(aggregate))
+	budgets := manifest.NewBudgets(encoding)
+	scale := budgets.getScale(credited)
 	if test.Norm > test.Budget {
 		scale *= float64(test.Norm) / float64(test.Budget)
 	}
@@ -49,19 +46,21 @@ func (manifest *Manifest) ApplyOptimizer(
 	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
 	steps := make([]tensorStep, len(manifest.Tensors))
 	roles := manifest.listRoles()
+	digits := manifest.listDigits(budgets)
 	for index, limit := range manifest.listLimits(globalTensors, encoding) {
 		steps[index] = tensorStep{
 			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
 			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
 			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
-				limit),
+				limit, digits[index]),
+			digits: digits[index],
 		}
 		if roles[index] == roleWeight {
 			steps[index].optimizer = weightStep
 		}
 	}
 	forEachChunk(manifest.listChunks(), func(_ int, chunk chunk) {
-		steps[chunk.tensorIndex].applyChunk(chunk, aggregate[chunk.updateOffset:])
+		steps[chunk.tensorIndex].applyChunk(chunk, aggregate)
 	})
 	indexes := manifest.indexByName()
 	for index, spec := range manifest.Tensors {
@@ -81,18 +80,20 @@ type tensorStep struct {
 	// resolution is the difference that one integer unit of the aggregate represents.
 	resolution    float64
 	elementLimits elementLimits
+	digits        tensorDigits
 	round         uint64
 	isVariance    bool
 	// optimizer is nil for a tensor that moves by the plain mean.
 	optimizer *optimizerStep
 }
 
-func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
-	resolution := step.resolution
-	if step.optimizer != nil || step.isVariance || step.elementLimits.areUnequal() {
-		step.applyDifferences(chunk, sums)
+func (step *tensorStep) applyChunk(chunk chunk, aggregate []int32) {
+	if step.optimizer != nil || step.isVariance || step.elementLimits.areUnequal() || step.digits.arePresent() {
+		step.applyDifferences(chunk, aggregate)
 		return
 	}
+	resolution := step.resolution
+	sums := aggregate[chunk.updateOffset:]
 	if step.dtype == safetensors.F32 &&
 		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
 		return
@@ -107,14 +108,18 @@ func (step *tensorStep) applyChunk(chunk chunk, sums []int32) {
 }
 
 // applyDifferences is separate from the loop of applyChunk, so that FedAvg needs only one pass over a tile of weights.
-func (step *tensorStep) applyDifferences(chunk chunk, sums []int32) {
+func (step *tensorStep) applyDifferences(chunk chunk, aggregate []int32) {
 	smallest, largest := step.dtype.GetPositiveRange()
 	var valueBuffer, differenceBuffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := valueBuffer.load(step.dtype, step.global, start, chunk.end)
 		differences := differenceBuffer[:len(values)]
-		for index, sum := range sums[start:][:len(values)] {
-			differences[index] = float64(sum) * step.resolution
+		for index, sum := range aggregate[chunk.updateOffset+start:][:len(values)] {
+			unitCount := float64(sum)
+			if step.digits.arePresent() {
+				unitCount = step.digits.joinDigits(sum, step.digits.selectLowDigits(aggregate, start+index))
+			}
+			differences[index] = unitCount * step.resolution
 			if step.elementLimits.areUnequal() {
 				differences[index] *= step.elementLimits.computeShare(values[index])
 			}
@@ -125,7 +130,7 @@ func (step *tensorStep) applyDifferences(chunk chunk, sums []int32) {
 		for index, difference := range differences {
 			lowest := -largest
 			if step.isVariance {
-				lowest = max(values[index]/maxVarianceRatio, smallest)
+				lowest = smallest
 			}
 			values[index] = clampValue(values[index]+difference, lowest, largest)
 		}
@@ -142,22 +147,4 @@ func clampValue(value, lowest, largest float64) float64 {
 		return value
 	}
 	return lowest
-}
-
-// GetRoundingBound returns the largest distance between a coordinate of Tensors[tensorIndex] after ApplyAggregate and
-// the exact result of the creditedCount clipped updates, for a result of at most magnitude in absolute value.
-// It is one integer unit for each workstation, plus the final rounding to the dtype. The tensor must be
-// averaged and no variance, and encoding.NormLimit must be at least its limit.
-func (manifest *Manifest) GetRoundingBound(
-	tensorIndex int, encoding Encoding, credited Weight, creditedCount int, magnitude float64,
-) float64 {
-	scale := encoding.getScale(credited, manifest.GetUpdateLength(encoding.Metrics))
-	bound := float64(creditedCount) * encoding.NormLimit / scale
-	// The computation has fewer than 32 roundings to float64.
-	bound += float64((encoding.NormLimit + magnitude + bound) * 0x1p-48)
-	dtype := manifest.Tensors[tensorIndex].DType
-	if dtype.GetSize() == 2 {
-		return bound + dtype.GetSpacing(magnitude+bound)
-	}
-	return bound + float64(dtype.GetSpacing(magnitude+bound)/2)
 }

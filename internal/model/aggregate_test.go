@@ -10,14 +10,14 @@ import (
 	"tavora.example/fedledger/internal/model/safetensors"
 )
 
-func TestVarianceFallsAtMostToAQuarterAndStaysPositive(t *testing.T) {
+func TestVarianceStaysPositive(t *testing.T) {
 	for dtype, smallest := range map[safetensors.DType]float64{
 		safetensors.F16: 0x1p-24, safetensors.BF16: 0x1p-133, safetensors.F32: 0x1p-149, safetensors.F64: 0x1p-1074,
 	} {
 		manifest, global := inferModel(buildFile(nil, newTensor("bn.running_var", dtype, 0, -2, smallest, 1, 1, 1)))
 		trained := buildFile(nil, newTensor("bn.running_var", dtype, -1, -2, -1, -1, 0.75, 3))
 		actual := readValues(applyTrained(manifest, global, trained), "bn.running_var")
-		expected := []float64{smallest, smallest, smallest, 0.25, 0.75, 3}
+		expected := []float64{smallest, smallest, smallest, smallest, 0.75, 3}
 		if !slices.Equal(actual[:4], expected[:4]) || computeDistance(actual, expected) > 1e-4 {
 			t.Errorf("%s: variances=%g, expected %g", dtype, actual, expected)
 		}
@@ -28,8 +28,8 @@ func TestVarianceThatIsTiedToAnotherTensorStaysPositive(t *testing.T) {
 	ties := map[string]string{TiedKey: `{"bn.running_var": "shared"}`}
 	manifest, global := inferModel(buildFile(ties, newF32("shared", 1)))
 	next := applyTrained(manifest, global, buildFile(nil, newF32("shared", -1)))
-	if actual := readValues(next, "bn.running_var")[0]; actual != 0.25 {
-		t.Errorf("variance=%g, expected 0.25", actual)
+	if actual := readValues(next, "bn.running_var")[0]; actual != 0x1p-149 {
+		t.Errorf("variance=%g, expected 2⁻¹⁴⁹", actual)
 	}
 }
 
@@ -66,7 +66,8 @@ func TestAnyAggregateGivesAFiniteModelWithPositiveVariances(t *testing.T) {
 		encoding := newPlainEncoding(math.Ldexp(1, rapid.IntRange(-40, 40).Draw(t, "limitExponent")), 1)
 		manifest, global := inferModel(buildFile(nil, drawTensor("weight"), drawTensor("running_var")))
 		credited := Weight{1, rapid.Uint64Range(1, 2400).Draw(t, "totalSampleCount")}
-		aggregate := rapid.SliceOfN(rapid.Int32(), 2, 2).Draw(t, "aggregate")
+		length := manifest.GetUpdateLength(nil)
+		aggregate := rapid.SliceOfN(rapid.Int32(), length, length).Draw(t, "aggregate")
 		next, isApplied := manifest.ApplyAggregate(global, aggregate, encoding, credited, passedTest)
 		weight := readValues(next, "weight")[0]
 		variance := readValues(next, "running_var")[0]
@@ -84,7 +85,7 @@ func TestSmallStepsOfA16BitModelSurviveOnAverage(t *testing.T) {
 			initial := slices.Repeat([]float64{1.5, -1.5}, 2000)
 			manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, initial...)))
 			step := dtype.GetSpacing(1.5) / 10
-			encoding := newPlainEncoding(step*maxScale, 1)
+			encoding := newPlainEncoding(step*minScale, 1)
 			aggregate := slices.Repeat([]int32{1}, len(initial))
 			state := TrainingState{Model: global}
 			for encoding.Round = 1; encoding.Round <= roundCount; encoding.Round++ {

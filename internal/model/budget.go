@@ -1,19 +1,15 @@
 package model
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/big"
 	"math/bits"
+	"slices"
 
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/secagg/sketch"
+	"tavora.example/fedledger/internal/secagg/field"
 )
-
-// maxScale is the norm of the sum of a roster's largest updates, before rounding. At a larger scale, wraparound in
-// the field would defeat the norm test.
-const maxScale = 1 << 26
 
 // Weight is the share of a workstation, or of a set of workstations, in the samples of a roster. Both counts take
 // each workstation's samples only up to the roster's weight cap.
@@ -29,38 +25,76 @@ func (weight Weight) validate() error {
 	return nil
 }
 
-// splitMaxBudget divides sketch.MaxBudget into a scale, which the members share by weight, and an allowance for the
-// rounding error of each. The allowance is ⌈√parameterCount/2⌉, unless all of those would exceed half the budget.
-func (encoding Encoding) splitMaxBudget(parameterCount int) (scale, allowance uint64) {
-	count := uint64(encoding.MemberCount)
-	allowance = min(uint64(math.Ceil(math.Sqrt(float64(parameterCount))/2)), sketch.MaxBudget/2/count)
-	// Each member's part of the scale is rounded up, which takes one more unit.
-	return min(cmp.Or(encoding.ScaleLimit, maxScale), sketch.MaxBudget-count*(allowance+1)), allowance
+// Budgets holds the limits on the encoded updates of one roster.
+type Budgets struct {
+	// The members share scale by weight. Each also gets allowance for its rounding errors, digits and invalid tallies.
+	scale, allowance uint64
+	// They share coordinateScale in the same way, so that no coordinate of their sum wraps around the field.
+	coordinateScale, coordinateAllowance uint64
+	// digitBits is that of each low digit, or 0 if the round uses none.
+	digitBits int
 }
 
-// ComputeBudget returns the largest L2 norm of the encoded update of one of the roster's members, or 0 for
-// an invalid weight. The budgets of all members add up to at most sketch.MaxBudget.
-func (encoding Encoding) ComputeBudget(weight Weight, parameterCount int) uint64 {
+// NewBudgets reads the fields MemberCount, ScaleLimit and Metrics of encoding.
+func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
+	budgets := Budgets{scale: manifest.computeScale(encoding.MemberCount)}
+	if encoding.ScaleLimit != 0 {
+		budgets.scale = min(budgets.scale, encoding.ScaleLimit)
+	}
+	_, digitElementCount := manifest.listDigitOffsets()
+	budgets.digitBits, budgets.allowance = chooseDigitBits(digitElementCount, encoding.MemberCount, budgets.scale)
+	budgets.allowance += computeRoundingAllowance(manifest.GetUpdateLength(encoding.Metrics)) +
+		uint64(len(encoding.Metrics))*getInvalidTallyNorm(encoding.MemberCount)
+	budgets.coordinateAllowance = maxCarry << budgets.digitBits
+	budgets.coordinateScale = field.Modulus/2 - uint64(encoding.MemberCount)*(budgets.coordinateAllowance+1)
+	return budgets
+}
+
+// computeRoundingAllowance returns the largest root mean square of the norm of length rounding errors.
+func computeRoundingAllowance(length int) uint64 {
+	return uint64(math.Ceil(math.Sqrt(float64(length)) / 2))
+}
+
+// computePart returns the part of total that belongs to a valid weight, rounded up.
+func (weight Weight) computePart(total uint64) uint64 {
+	high, low := bits.Mul64(weight.SampleCount, total)
+	part, remainder := bits.Div64(high, low, weight.TotalSampleCount)
+	return part + min(remainder, 1)
+}
+
+// getFraction returns the share of weight as a number.
+func (weight Weight) getFraction() float64 {
+	return float64(weight.SampleCount) / float64(weight.TotalSampleCount)
+}
+
+// getScale returns the norm of the integers that encode an update at the limit, before rounding.
+func (budgets Budgets) getScale(weight Weight) float64 {
+	return float64(weight.getFraction() * float64(budgets.scale))
+}
+
+// ComputeBudget returns the largest L2 norm of the encoded update of a member, or 0 for an invalid weight.
+func (budgets Budgets) ComputeBudget(weight Weight) uint64 {
 	if weight.validate() != nil {
 		return 0
 	}
-	scale, allowance := encoding.splitMaxBudget(parameterCount)
-	high, low := bits.Mul64(weight.SampleCount, scale)
-	share, remainder := bits.Div64(high, low, weight.TotalSampleCount)
-	return share + min(remainder, 1) + allowance
+	return weight.computePart(budgets.scale) + budgets.allowance
+}
+
+// computeMaxCoordinate returns the largest magnitude in the encoded update of a member with a valid weight.
+func (budgets Budgets) computeMaxCoordinate(weight Weight) uint64 {
+	return weight.computePart(budgets.coordinateScale) + budgets.coordinateAllowance
 }
 
 // ComputeScaleLimit returns the ScaleLimit at which the budgets of memberCount members, who together have weight, add
-// up to at most maxBudget. It is never above the encoding's present scale. maxBudget exceeds those members' allowances.
-func (encoding Encoding) ComputeScaleLimit(weight Weight, memberCount, parameterCount int, maxBudget uint64) uint64 {
-	scale, allowance := encoding.splitMaxBudget(parameterCount)
-	share := maxBudget - uint64(memberCount)*(allowance+1)
+// up to at most maxBudget. It is never above the present scale. maxBudget exceeds those members' allowances.
+func (budgets Budgets) ComputeScaleLimit(weight Weight, memberCount int, maxBudget uint64) uint64 {
+	share := maxBudget - uint64(memberCount)*(budgets.allowance+1)
 	high, low := bits.Mul64(share, weight.TotalSampleCount)
 	if high >= weight.SampleCount {
-		return scale // The quotient would not fit 64 bits.
+		return budgets.scale // The quotient would not fit 64 bits.
 	}
 	limit, _ := bits.Div64(high, low, weight.SampleCount)
-	return min(scale, limit)
+	return min(budgets.scale, limit)
 }
 
 // ComputeCoordinateLimit returns an absolute value that all coordinates of an update may have within budget.
@@ -86,10 +120,18 @@ func ComputeNorm(vector []int32) uint64 {
 	return sum.Sqrt(sum.Sub(&sum, big.NewInt(1))).Uint64() + 1
 }
 
-// CheckEncoded returns an error if the L2 norm of update exceeds budget.
-func CheckEncoded(update []int32, budget uint64) error {
-	if norm := ComputeNorm(update); norm > budget {
+// CheckEncoded returns an error if update exceeds the budget of a valid weight, or could make a sum overflow.
+func (budgets Budgets) CheckEncoded(update []int32, weight Weight) error {
+	norm := ComputeNorm(update)
+	if budget := budgets.ComputeBudget(weight); norm > budget {
 		return fmt.Errorf("the encoded update has norm %d, expected at most its budget of %d", norm, budget)
+	}
+	limit := budgets.computeMaxCoordinate(weight)
+	if norm <= limit {
+		return nil
+	}
+	if largest := max(int64(slices.Max(update)), -int64(slices.Min(update))); uint64(largest) > limit {
+		return fmt.Errorf("the encoded update has a coordinate of magnitude %d, expected at most %d", largest, limit)
 	}
 	return nil
 }

@@ -37,15 +37,31 @@ func (update *update) clipTensors() {
 			squaredNorms[getGroupIndex(index)] += tensor.clippingSquaredNorm / (tensor.limit * tensor.limit)
 		}
 	}
-	updateLength := update.manifest.GetUpdateLength(update.encoding.Metrics)
-	maxNorm := update.encoding.getMaxRelativeNorm(update.weight, updateLength)
-	threshold := findClippingThreshold(squaredNorms, float64(maxNorm*maxNorm))
+	threshold := findClippingThreshold(squaredNorms, 1)
 	for index := range update.tensors {
 		update.tensors[index].factor = 1
 		if squaredNorm := squaredNorms[getGroupIndex(index)]; squaredNorm > threshold {
 			update.tensors[index].factor = math.Sqrt(threshold / squaredNorm)
 		}
+		update.tensors[index].clipCoordinates(float64(update.budgets.coordinateScale) / float64(update.budgets.scale))
 	}
+}
+
+// clipCoordinates lowers the factor until no difference exceeds maxShare of its limit. Only a scale above 2³⁰ can need
+// that, for a tensor whose update is in very few of its elements.
+func (tensor *tensorUpdate) clipCoordinates(maxShare float64) {
+	maxDifference := maxShare * tensor.limit
+	if tensor.factor*math.Sqrt(tensor.clippingSquaredNorm) <= maxDifference {
+		return
+	}
+	largest := 0.0
+	tensor.forEachTile(0, tensor.CountElements(), func(_ int, differences, trained []float64) {
+		if tensor.elementLimits.areUnequal() {
+			tensor.elementLimits.scaleToTensorLimit(differences, trained)
+		}
+		largest = max(largest, slices.Max(differences), -slices.Min(differences))
+	})
+	tensor.factor = min(tensor.factor, maxDifference/largest)
 }
 
 // findClippingThreshold returns the largest threshold at which the sum of min(value, threshold) is at most maxSum.

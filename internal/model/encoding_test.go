@@ -85,7 +85,7 @@ func TestEncodingFailsWithoutRandomness(t *testing.T) {
 // Each difference is a tenth of an integer unit, which rounding to nearest would turn into 0.
 func TestSmallStepsOfManyMembersAddUp(t *testing.T) {
 	const memberCount = 2400
-	steps := slices.Repeat([]float64{0.1 * memberCount / maxScale, -0.1 * memberCount / maxScale}, 50)
+	steps := slices.Repeat([]float64{0.1 * memberCount / minScale, -0.1 * memberCount / minScale}, 50)
 	zeros := make([]float64, len(steps))
 	manifest, global := inferModel(buildFile(nil, newF32("a", zeros...)))
 	next, _ := runRound(manifest, global, buildFile(nil, newF32("a", steps...)), newPlainEncoding(1, memberCount))
@@ -97,18 +97,17 @@ func TestSmallStepsOfManyMembersAddUp(t *testing.T) {
 func TestEncodedUpdateFitsItsBudget(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, test := range []struct{ parameterCount, memberCount, drawCount int }{
-		{1, 4, 100}, {31, 2400, 100}, {3505, 100_000, 20},
-		{8_000_000, 100_000, 1}, // The allowance for rounding is cut.
+		{1, 4, 100}, {31, 2400, 100}, {3505, 65_000, 20},
+		{8_000_000, 65_000, 1},
 	} {
 		manifest, global := NewFlatModel(test.parameterCount)
 		trained := buildFile(nil, newF32("parameters", slices.Repeat([]float64{9}, test.parameterCount)...))
 		weight := Weight{1, uint64(test.memberCount)}
-		budget := Encoding{MemberCount: test.memberCount}.ComputeBudget(weight, test.parameterCount)
 		update := make([]int32, test.parameterCount)
 		encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, MemberCount: test.memberCount}
 		for range test.drawCount {
 			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
-			if err := CheckEncoded(update, budget); err != nil {
+			if err := manifest.NewBudgets(encoding).CheckEncoded(update, weight); err != nil {
 				t.Fatalf("%+v: %v", test, err)
 			}
 		}

@@ -188,9 +188,14 @@ func (spec TensorSpec) checkFinite(data []byte) error {
 // NewFlatModel returns the manifest and canonical file of one F32 tensor of zeros, for benchmarks.
 // It panics unless parameterCount is in [1, MaxParameterCount].
 func NewFlatModel(parameterCount int) (*Manifest, []byte) {
-	manifest := &Manifest{Tensors: []TensorSpec{
-		{Name: "parameters", DType: safetensors.F32, Shape: []int{parameterCount}, Rule: Averaged},
-	}}
+	manifest := NewFlatManifest(parameterCount)
 	file, _ := manifest.newFile(requireValue(requireValue(manifest, manifest.Validate()).newLayout()))
 	return manifest, file
+}
+
+// NewFlatManifest returns the manifest of NewFlatModel, which it does not validate.
+func NewFlatManifest(parameterCount int) *Manifest {
+	return &Manifest{Tensors: []TensorSpec{
+		{Name: "parameters", DType: safetensors.F32, Shape: []int{parameterCount}, Rule: Averaged},
+	}}
 }

@@ -63,7 +63,7 @@ func newPlainEncoding(normLimit float64, memberCount int) Encoding {
 var passedTest = NormTest{IsPassed: true}
 
 func encodeUpdate(manifest *Manifest, global, trained []byte, encoding Encoding, weight Weight) ([]int32, error) {
-	update := make([]int32, manifest.CountParameters())
+	update := make([]int32, manifest.GetUpdateLength(nil))
 	_, err := manifest.EncodeUpdate(update, global, trained, encoding, weight, rand.NewChaCha8([32]byte{}))
 	return update, err
 }
@@ -72,7 +72,7 @@ func encodeUpdate(manifest *Manifest, global, trained []byte, encoding Encoding,
 func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (next []byte, clipping Clipping) {
 	random := rand.NewChaCha8([32]byte{})
 	count := uint64(encoding.MemberCount)
-	update := make([]int32, manifest.CountParameters())
+	update := make([]int32, manifest.GetUpdateLength(nil))
 	aggregate := make([]int32, len(update))
 	for range count {
 		clipping = requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, count}, random))
@@ -80,8 +80,7 @@ func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (ne
 			aggregate[index] += value
 		}
 	}
-	test := NewNormTest(ComputeNorm(aggregate),
-		count*Encoding{MemberCount: int(count)}.ComputeBudget(Weight{1, count}, len(update)), 1)
+	test := NewNormTest(ComputeNorm(aggregate), count*manifest.NewBudgets(encoding).ComputeBudget(Weight{1, count}), 1)
 	next, _ = manifest.ApplyAggregate(global, aggregate, encoding, Weight{count, count}, test)
 	return next, clipping
 }

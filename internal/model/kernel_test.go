@@ -16,10 +16,12 @@ import (
 func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		globalValue := float64(rapid.Float32Range(-100, 100).Draw(t, "global"))
-		aggregate := []int32{rapid.Int32().Draw(t, "sum")}
+		sum := rapid.Int32().Draw(t, "sum")
 		encoding := newPlainEncoding(rapid.Float64Range(MinNormLimit, MaxNormLimit).Draw(t, "normLimit"), 1)
 		applySum := func(dtype safetensors.DType) float32 {
 			manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, globalValue)))
+			aggregate := make([]int32, manifest.GetUpdateLength(nil))
+			aggregate[0] = sum
 			next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{1, 3}, passedTest)
 			return float32(readValues(next, "a")[0])
 		}

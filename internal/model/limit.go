@@ -43,19 +43,21 @@ func (manifest *Manifest) ListNormLimits(global []byte, encoding Encoding) (map[
 
 // GetMaxNormLimit returns the fixed limit or else the largest adaptive one, which is 0 until some tensor has a level.
 func (manifest *Manifest) GetMaxNormLimit(encoding Encoding) float64 {
-	return cmp.Or(encoding.NormLimit, manifest.getLimitFactor()*encoding.NormLevels.getMax().getNorm())
+	limit := 0.0
+	for index, factor := range manifest.listLimitFactors() {
+		limit = max(limit, factor*encoding.NormLevels.GetLevel(index).getNorm())
+	}
+	return cmp.Or(encoding.NormLimit, limit)
 }
 
-// getLimitFactor returns the ratio of an adaptive limit to the norm of its level. All tensors share one budget, and
+// listLimitFactors returns the ratio of each adaptive limit to the norm of its level. All tensors share one budget, and
 // each can reach limitHeadroom times its level in the same update.
-func (manifest *Manifest) getLimitFactor() float64 {
-	tensorCount := 0
-	for _, spec := range manifest.Tensors {
-		if spec.isEncoded() {
-			tensorCount++
-		}
+func (manifest *Manifest) listLimitFactors() []float64 {
+	factors := manifest.listInverseShares()
+	for index, inverseShare := range factors {
+		factors[index] = limitHeadroom * math.Sqrt(inverseShare)
 	}
-	return limitHeadroom * math.Sqrt(float64(tensorCount))
+	return factors
 }
 
 // listLimits is ListNormLimits in manifest order.
@@ -64,7 +66,7 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 		return manifest.listFixedLimits(globalTensors, encoding)
 	}
 	limits := make([]float64, len(manifest.Tensors))
-	factor := manifest.getLimitFactor()
+	factors := manifest.listLimitFactors()
 	maxLevel := cmp.Or(encoding.NormLevels.getMax(), MaxNormLevel)
 	for index, spec := range manifest.Tensors {
 		level := encoding.NormLevels.GetLevel(index)
@@ -83,7 +85,7 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 			}
 			level = min(level, maxSharedLevel)
 		}
-		limits[index] = factor * level.getNorm()
+		limits[index] = factors[index] * level.getNorm()
 	}
 	return limits
 }

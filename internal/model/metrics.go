@@ -17,7 +17,7 @@ const (
 	// MetricKeyPrefix and a metric's name form the metadata key under which a trained file reports its value.
 	MetricKeyPrefix = "fedledger.metric."
 	// MaxUpdateLength is the largest result of GetUpdateLength.
-	MaxUpdateLength = MaxParameterCount + MaxMetricCount*coordinatesPerMetric
+	MaxUpdateLength = MaxParameterCount + lowDigitCount*maxDigitElementCount + MaxMetricCount*coordinatesPerMetric
 
 	coordinatesPerMetric = 3 * tallyLength
 
@@ -65,7 +65,8 @@ type MetricMean struct {
 
 // GetUpdateLength returns the number of integers in an update or an aggregate with metrics.
 func (manifest *Manifest) GetUpdateLength(metrics []Metric) int {
-	return manifest.CountParameters() + coordinatesPerMetric*len(metrics)
+	_, digitElementCount := manifest.listDigitOffsets()
+	return manifest.CountParameters() + lowDigitCount*digitElementCount + coordinatesPerMetric*len(metrics)
 }
 
 // getWeightNoise returns the largest relative change of a report's weight.
@@ -106,7 +107,7 @@ func (encoding Encoding) GetMeanDeviation(weights []Weight, coverage float64) fl
 	return math.Sqrt(variance) / (voteCount * coverage)
 }
 
-// SumMetrics returns the tallies in the coordinates of an aggregate that follow those of the model. A tally with an
+// SumMetrics returns the tallies in the coordinates of an aggregate from GetUpdateLength(nil) on. A tally with an
 // impossible slot is zero, and so are Score and Coverage if the other one has such a slot.
 func SumMetrics(coordinates []int32) (sums MetricSums) {
 	for index := range len(coordinates) / coordinatesPerMetric {
@@ -190,12 +191,11 @@ func (update *update) drawMetricIntegers(destination []int32, random io.Reader) 
 		return fmt.Errorf("read a seed for the votes of the metrics: %w", err)
 	}
 	generator := rand.New(rand.NewChaCha8(seed))
-	coordinates := destination[update.manifest.CountParameters():]
+	coordinates := destination[update.manifest.GetUpdateLength(nil):]
 	// All tallies follow one number of votes, so that its rounding cancels in the quotient of two of them.
 	voteCount := roundRandomly(update.weight.getVoteCount(), generator)
 	weightNoise := update.encoding.getWeightNoise()
-	rosterShare := float64(update.weight.SampleCount) / float64(update.weight.TotalSampleCount)
-	weightWidth := 2 * update.encoding.ComputeMaxWeightChange(rosterShare)
+	weightWidth := 2 * update.encoding.ComputeMaxWeightChange(update.weight.getFraction())
 	for index, report := range update.metricReports {
 		coverage := 0.0
 		if report.isReported {

@@ -35,12 +35,12 @@ func TestOptimizersGiveTheSameBitsEverywhere(t *testing.T) {
 	}
 	manifest, global := inferModel(buildFile(nil, tensors...))
 	for optimizer, expected := range map[Optimizer]string{
-		testMomentum: "4359abef90e6425931a7862cfcaa8cc783c47e2fe586062680a9ce62108de250",
-		testAdam:     "0852fe2378c66845873d0b371d47fdb4208f638d5b4c6b44460b770746459b06",
+		testMomentum: "2607ea415b5e77670ccd4ea41e514bfcda3303a0e0b48000b37ee59a5b1e21fb",
+		testAdam:     "5990f9df754325a9f75f6dfd605b93f4e2da741a8a6896982f5c165ac554c0ee",
 	} {
 		random := rand.NewChaCha8([32]byte{})
 		state := TrainingState{Model: global}
-		aggregate := make([]int32, manifest.CountParameters())
+		aggregate := make([]int32, manifest.GetUpdateLength(nil))
 		for range 6 {
 			for index := range aggregate {
 				aggregate[index] = int32(random.Uint64()) >> 14

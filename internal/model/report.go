@@ -36,13 +36,12 @@ func (manifest *Manifest) ReportUpdate(
 		clipping = update.describeClipping()
 	}
 	var reports []TensorReport
-	scale := encoding.getScale(weight, manifest.GetUpdateLength(encoding.Metrics))
 	for _, tensor := range update.tensors {
 		if !tensor.isEncoded() {
 			continue
 		}
 		report := tensor.reportDifferences()
-		report.Resolution = tensor.limit / scale
+		report.Resolution = tensor.limit / update.budgets.getScale(weight) * tensor.digits.getLowestUnit()
 		if err == nil {
 			report.Norm = math.Sqrt(tensor.squaredNorm)
 		}

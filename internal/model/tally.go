@@ -19,6 +19,8 @@ const (
 	// probability below 10⁻⁹.
 	slotCount   = rosterVoteCount / 2
 	tallyLength = 2 * slotCount
+	// The votes of a whole roster leave a slot below maxSlotVoteCount, except with a probability below 10⁻²⁰.
+	maxSlotVoteCount = 64
 )
 
 // Tally holds the totals of the two counters of an aggregate.
@@ -80,8 +82,13 @@ func (tally Tally) isWithin(credited Weight, memberCount int, voteFactor float64
 // invalidateTally overwrites the tallyLength slots so that sumVotes refuses the aggregate. A random number of votes, up
 // to 16 times those of an average member, hides the weight that is missing from its totals.
 func invalidateTally(slots []int32, memberCount int, random *rand.Rand) {
-	// The votes of a whole roster leave a slot below this count, except with a probability below 10⁻²⁰.
-	const maxSlotVoteCount = 64
-	castVotes(slots, random.IntN(1+16*rosterVoteCount/max(8, memberCount)), random.Float64(), random)
+	castVotes(slots, random.IntN(1+getMaxInvalidVoteCount(memberCount)), random.Float64(), random)
 	slots[random.IntN(tallyLength)] = -maxSlotVoteCount
+}
+
+func getMaxInvalidVoteCount(memberCount int) int { return 16 * rosterVoteCount / max(8, memberCount) }
+
+// getInvalidTallyNorm returns a bound on the L2 norm of the slots that invalidateTally writes.
+func getInvalidTallyNorm(memberCount int) uint64 {
+	return uint64(getMaxInvalidVoteCount(memberCount)/64 + 2*maxSlotVoteCount)
 }

@@ -13,6 +13,7 @@ import (
 type update struct {
 	manifest *Manifest
 	encoding Encoding
+	budgets  Budgets
 	weight   Weight
 	// tensors is in manifest order.
 	tensors []tensorUpdate
@@ -29,6 +30,7 @@ type tensorUpdate struct {
 	// limit is as in ListNormLimits, and factor multiplies the differences.
 	limit, factor float64
 	elementLimits elementLimits
+	digits        tensorDigits
 }
 
 // tensorSummary is the result of the first pass over a tensor or a chunk.
@@ -88,16 +90,19 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 	}
 	tensors := make([]tensorUpdate, len(manifest.Tensors))
 	roles := manifest.listRoles()
+	budgets := manifest.NewBudgets(encoding)
+	digits := manifest.listDigits(budgets)
 	for index, limit := range manifest.listLimits(globalTensors, encoding) {
 		tensors[index] = tensorUpdate{
 			TensorSpec: manifest.Tensors[index], global: globalTensors[index], trained: trainedTensors[index],
-			isStatistic: roles[index] != roleWeight, limit: limit,
+			isStatistic: roles[index] != roleWeight, limit: limit, digits: digits[index],
 			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
-				limit),
+				limit, digits[index]),
 		}
 	}
 	return &update{
-		manifest: manifest, encoding: encoding, weight: weight, tensors: tensors, metricReports: metricReports,
+		manifest: manifest, encoding: encoding, budgets: budgets, weight: weight, tensors: tensors,
+		metricReports: metricReports,
 	}, nil
 }
 

@@ -35,11 +35,13 @@ func TestMeanIsWithinRoundingBound(t *testing.T) {
 			weightedSum.Add(weightedSum,
 				new(big.Rat).Mul(new(big.Rat).SetFloat64(value), new(big.Rat).SetUint64(count)))
 		}
-		aggregate := []int32{0}
+		aggregate := make([]int32, manifest.GetUpdateLength(nil))
 		for index, count := range sampleCounts {
 			weight := Weight{count, credited.TotalSampleCount}
 			update := requireValue(encodeUpdate(manifest, global, trainedFiles[index], encoding, weight))
-			aggregate[0] += update[0]
+			for position, value := range update {
+				aggregate[position] += value
+			}
 		}
 		next, isApplied := manifest.ApplyAggregate(global, aggregate, encoding, credited, passedTest)
 		mean := weightedSum.Quo(weightedSum, new(big.Rat).SetUint64(credited.SampleCount))
@@ -146,7 +148,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	}
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "5452c1729e7780a658eb4fbc9835b9a0fb66c33325b8bd1f30acb9ef0e769c2d"
+	const expected = "efa1747c8fc4039b0eb3aa350f84cc179e85d47e51bcf5049ce8447d735e8f22"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
@@ -198,7 +200,7 @@ func BenchmarkRound(b *testing.B) {
 			})
 			b.Run("ApplyAggregate", func(b *testing.B) {
 				for b.Loop() {
-					result := NewNormTest(ComputeNorm(update), maxScale, 1)
+					result := NewNormTest(ComputeNorm(update), minScale, 1)
 					if _, isApplied := manifest.ApplyAggregate(global, update, encoding, weight, result); !isApplied {
 						b.Fatal("not applied")
 					}

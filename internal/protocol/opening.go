@@ -52,6 +52,13 @@ func (opening *Opening) GetUpdateLength() int {
 	return opening.Settings.GetUpdateLength(&opening.Manifest)
 }
 
+// GetEncoding returns the encoding of the updates of roster.
+func (opening *Opening) GetEncoding(roster *Roster) model.Encoding {
+	encoding := opening.Settings.GetEncoding(opening.NormLevels, len(roster.Members))
+	encoding.ScaleLimit = roster.ScaleLimit
+	return encoding
+}
+
 // Roster lists the workstations that checked in, by increasing ID. The roster entry holds the wire.HashBytes of
 // its encoding.
 type Roster struct {

@@ -77,7 +77,7 @@ func DecodeRoster(opening *protocol.Opening, data []byte) (*Roster, error) {
 	}
 	roster := &Roster{
 		Roster: *decoded, Bytes: data, CheckIns: make([]*protocol.CheckIn, len(decoded.Members)),
-		positions: map[uint32]int{}, parameterCount: opening.GetUpdateLength(),
+		positions: map[uint32]int{}, budgets: opening.Manifest.NewBudgets(opening.GetEncoding(decoded)),
 	}
 	if roster.HasTwoLayers() {
 		roster.Graph = roster.NewGraph(wire.HashBytes(data), opening.Model)

@@ -24,7 +24,11 @@ func (state *State) GetEncoding() model.Encoding {
 // GetNormLimit returns the largest limit of any tensor, or 0 while the limits follow the model's values.
 func (context *Context) GetNormLimit() float64 {
 	study := context.Study
-	return study.Manifest.GetMaxNormLimit(study.Settings.GetEncoding(context.StudyState.NormLevels, 0))
+	encoding := study.Settings.GetEncoding(context.StudyState.NormLevels, 0)
+	if context.Snapshot.IsBeforeProtocol5() {
+		return study.Manifest.GetLegacyMaxNormLimit(encoding)
+	}
+	return study.Manifest.GetMaxNormLimit(encoding)
 }
 
 // recordNormLevels keeps the levels in the first dropout notice of each author.

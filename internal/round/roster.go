@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/mask"
 	"tavora.example/fedledger/internal/wire"
@@ -23,7 +24,7 @@ type Roster struct {
 
 	positions      map[uint32]int
 	hospitalCounts []int
-	parameterCount int
+	budgets        model.Budgets
 }
 
 // FindPosition returns the position of workstation in Members.
@@ -65,7 +66,6 @@ func (state *State) sealRoster() {
 	roster.ValidatorCount = len(state.Committee.Keys)
 	roster.HasRandomRing = !state.Snapshot.IsProtocol3() && len(state.Membership.Hospitals) > roster.ValidatorCount
 	roster.HasInternalEdges = !state.Snapshot.IsBeforeProtocol5()
-	roster.parameterCount = state.Layout.ParameterCount
 	var sampleCount uint64
 	for position, workstation := range slices.Sorted(maps.Keys(state.CheckIns)) {
 		checkIn := state.CheckIns[workstation]
@@ -80,6 +80,7 @@ func (state *State) sealRoster() {
 	}
 	roster.assignWeights(state.Context)
 	roster.addMaskLayers(state.Context)
+	roster.assignBudgets(state.Context)
 	roster.GuiltyHospitals = state.ListGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)

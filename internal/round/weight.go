@@ -15,7 +15,7 @@ func (roster *Roster) GetMemberWeight(position int) model.Weight {
 
 // GetMemberBudget returns the largest L2 norm of the encoded update of the member at position.
 func (roster *Roster) GetMemberBudget(position int) uint64 {
-	return roster.getBudgetEncoding().ComputeBudget(roster.GetMemberWeight(position), roster.parameterCount)
+	return roster.budgets.ComputeBudget(roster.GetMemberWeight(position))
 }
 
 // sumBudgets returns the budget of the members whose position isSelected marks.

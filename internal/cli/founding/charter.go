@@ -67,7 +67,7 @@ func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error
 			return nil, err
 		}
 	}
-	if err := members.CheckQuotaLimit(nil); err != nil {
+	if err := cmp.Or(members.CheckQuotaLimit(nil), members.CheckPrecision(nil)); err != nil {
 		return nil, err
 	}
 	canonical, err := terms.Manifest.Canonicalize(terms.Model)

@@ -54,8 +54,10 @@ type verifiedRoster struct {
 	position int
 	weight   model.Weight
 	encoding model.Encoding
-	budget   uint64
+	budgets  model.Budgets
 }
+
+func (roster *verifiedRoster) getBudget() uint64 { return roster.budgets.ComputeBudget(roster.weight) }
 
 // NewParticipation returns the participation of the workstation with key in the round of opening. enrollment is a
 // validator's unverified statement; a false one keeps the workstation off the roster and exposes nothing.
@@ -152,12 +154,11 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
 	weight := roster.GetWeight(position, participation.checkIn.CheckIn.SampleCount)
-	encoding := participation.opening.Settings.GetEncoding(participation.opening.NormLevels, len(roster.Members))
-	encoding.ScaleLimit = roster.ScaleLimit
+	encoding := participation.opening.GetEncoding(roster)
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, content: roster, position: position, weight: weight,
 		encoding: encoding,
-		budget:   encoding.ComputeBudget(weight, participation.opening.GetUpdateLength()),
+		budgets:  participation.opening.Manifest.NewBudgets(encoding),
 	}
 	return entry, weight, nil
 }
@@ -212,7 +213,7 @@ func (participation *Participation) GetEncoding() model.Encoding {
 func (participation *Participation) GetBudget() uint64 {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
-	return participation.roster.budget
+	return participation.roster.getBudget()
 }
 
 // GetCoordinateLimit returns an absolute value that all coordinates may have within GetBudget.
@@ -242,7 +243,7 @@ func (participation *Participation) Mask(encoded []int32) (*Update, error) {
 	if expected := participation.opening.GetUpdateLength(); len(encoded) != expected {
 		return nil, fmt.Errorf("the update has %d parameters, expected %d", len(encoded), expected)
 	}
-	if err := model.CheckEncoded(encoded, participation.roster.budget); err != nil {
+	if err := participation.roster.budgets.CheckEncoded(encoded, participation.roster.weight); err != nil {
 		return nil, err
 	}
 	update, err := newUpdate(participation, encoded)

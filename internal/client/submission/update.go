@@ -57,7 +57,7 @@ func newUpdate(participation *Participation, encoded []int32) (*Update, error) {
 		update.addMasks = prg.NewMaskSet(terms).AddTo
 		return update, err
 	}
-	member := roster.content.NewLayerMember(graph, roster.position, opening.GetLayout(), roster.budget)
+	member := roster.content.NewLayerMember(graph, roster.position, opening.GetLayout(), roster.getBudget())
 	var err error
 	update.prover, err = layerproof.NewProver(member, participation.secrets, encoded, buffer[len(encoded):])
 	update.addMasks = update.prover.AddTo

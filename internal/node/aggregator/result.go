@@ -50,7 +50,7 @@ func (aggregator *Aggregator) publish() {
 		parallel.ForEach(len(stripes), func(index int) {
 			unpackValues(aggregate[stripes[index].start:stripes[index].end], contents[index])
 		})
-		result.MetricSums = model.SumMetrics(aggregate[manifest.CountParameters():])
+		result.MetricSums = model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
 		var next model.TrainingState
 		parallel.ForEach(2, func(index int) {
 			if index == 0 {

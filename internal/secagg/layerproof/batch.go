@@ -18,7 +18,7 @@ const (
 	budgetFactor = 12
 	// MaxBatchBudget bounds the summed budgets of a batch. Validators check only the sum of its masked sketches, so its
 	// members can pool their limits, and a larger pool would admit sketches that have wrapped around the field.
-	MaxBatchBudget = sketch.MaxBudget / budgetFactor
+	MaxBatchBudget = normproof.MaxBudget / budgetFactor
 	// EvidenceSizeBytes bounds the encoding of a valid Evidence.
 	EvidenceSizeBytes = 16 + statementLength + field.ElementSize*normproof.SketchLength + normproof.ProofLength
 	// proofsPerTask proofs share one multiplication by the generators, which costs as much as the rest of 10 proofs.

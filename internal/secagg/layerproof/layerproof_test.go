@@ -256,6 +256,9 @@ func TestLimitSeparatesHonestUpdatesFromGarbage(t *testing.T) {
 		"sparse at the budget": {[]uint32{MaxBatchBudget}, challengeCount},
 		"three budgets":        {[]uint32{3 * MaxBatchBudget}, 0},
 		"half of the field":    {[]uint32{field.Modulus / 2, field.Modulus / 2}, 0},
+		"one half":             {[]uint32{field.Modulus / 2}, 0},
+		"one third":            {[]uint32{field.Modulus / 3}, 0},
+		"six budgets":          {[]uint32{6 * MaxBatchBudget}, 0},
 	} {
 		passCount := 0
 		for index := range byte(challengeCount) {

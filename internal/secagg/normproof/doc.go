@@ -49,6 +49,6 @@
 //
 // # Zero knowledge
 //
-// W and T hide perfectly, and v and d are uniform. An element of R·w is below 2³⁵ in magnitude, so z is within
-// 128·2³⁵/2¹¹⁸ = 2⁻⁷⁶ of y in statistical distance. The prover's group and scalar operations take constant time.
+// W and T hide perfectly, and v and d are uniform. An element of R·w is below 2³⁶ in magnitude, so z is within
+// 128·2³⁶/2¹¹⁸ = 2⁻⁷⁵ of y in statistical distance. The prover's group and scalar operations take constant time.
 package normproof

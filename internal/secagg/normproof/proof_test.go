@@ -15,7 +15,6 @@ import (
 
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/secagg/sketch"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -64,9 +63,15 @@ func TestTrueStatementsAreProven(t *testing.T) {
 			requireProof(t, statement, openings)
 		}
 	}
-	statement, openings := buildStatement(Sketch{1<<30 - 10}, 2)
-	statement.Budget = sketch.MaxBudget
-	requireProof(t, statement, openings)
+	for _, largeCount := range []int{0, 1, 7} {
+		var updateSketch Sketch
+		for row := range largeCount {
+			updateSketch[row] = field.Modulus / 2
+		}
+		statement, openings := buildStatement(updateSketch, 2)
+		statement.Budget = MaxBudget
+		requireProof(t, statement, openings)
+	}
 }
 
 func TestSketchJustOverTheLimitHasNoProof(t *testing.T) {

@@ -14,6 +14,10 @@ import (
 // SketchLength is the number of elements of a Sketch.
 const SketchLength = 2 * sketch.RowCount
 
+// MaxBudget is an eighth of the modulus, so the squared limit fits an int64. A vector whose sketch wraps around the
+// field is within it with a probability of at most 2⁻⁸⁴ (journal/units-and-digits.md).
+const MaxBudget = 1<<28 - 1
+
 // Sketch is a linear image of a vector. Its elements are canonical, unless it is untrusted.
 type Sketch [SketchLength]uint32
 
@@ -68,7 +72,7 @@ func (opening *Opening) ComputeCommitment() Commitment {
 type Statement struct {
 	// Context binds a proof to one ledger, round, batch and workstation.
 	Context wire.Digest
-	// Budget is at most sketch.MaxBudget.
+	// Budget is at most MaxBudget.
 	Budget       uint64
 	MaskedSketch Sketch
 	Masks        []Commitment

@@ -12,13 +12,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// RowCount is the number of elements in a sketch.
-	RowCount = 64
-	// MaxBudget is the largest budget, about 1.41·2²⁶, at which an element of ±p/2 has no proof. Coordinates of 2³⁰
-	// add up to about 0 or p/2 in each row, so a larger budget would let more of them pass.
-	MaxBudget = 94_906_265
-)
+// RowCount is the number of elements in a sketch.
+const RowCount = 64
 
 // Sketch is the image of a vector. Its elements are canonical.
 type Sketch [RowCount]uint32

@@ -11,8 +11,8 @@ var modelBugs = []bug{{
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
 	name: "rounding to nearest", file: "model/rounding.go",
-	original:    "words := source.drawWords(len(differences))",
-	replacement: "words := source.drawWords(len(differences)); for index := range words { words[index] = 1 << 31 }",
+	original:    "words := source.DrawWords(len(differences))",
+	replacement: "words := source.DrawWords(len(differences)); for index := range words { words[index] = 1 << 31 }",
 	detectors:   []string{"model.TestSmallStepsOfManyMembersAddUp"},
 }, {
 	name: "one hospital sets the norm limit", file: "round/norm_limit.go",
@@ -43,7 +43,7 @@ var modelBugs = []bug{{
 }, {
 	name: "variances have no floor", file: "model/aggregate.go",
 	original: "if step.isVariance {", replacement: "if false {",
-	detectors: []string{"model.TestVarianceFallsAtMostToAQuarterAndStaysPositive"},
+	detectors: []string{"model.TestVarianceStaysPositive"},
 }, {
 	name: "trainer: gets a partial download unverified", file: "../workstation/download.go",
 	original:    "err = round.SetModel(model)",

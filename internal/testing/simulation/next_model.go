@@ -13,11 +13,12 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
 	encoding := world.schedule.Settings.GetEncoding(nil, round.roster.WorkstationCount)
 	encoding.ScaleLimit = round.roster.ScaleLimit
+	manifest := &world.genesis.Membership.Manifest
 	var budget uint64
 	for workstation := range round.credits {
 		weight := credited
 		weight.SampleCount = uint64(round.getWeight(workstation))
-		budget += encoding.ComputeBudget(weight, len(round.sum))
+		budget += manifest.NewBudgets(encoding).ComputeBudget(weight)
 		credited.SampleCount += weight.SampleCount
 	}
 	test := model.NewNormTest(model.ComputeNorm(round.sum), budget, round.opening.MaskLayerCount)
@@ -29,7 +30,6 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 		Model: history.artifacts[round.opening.ModelDigest], OptimizerState: history.artifacts[history.optimizerState],
 	}
 	optimizer := world.schedule.Settings.GetOptimizer()
-	manifest := &world.genesis.Membership.Manifest
 	next, isApplied := manifest.ApplyOptimizer(optimizer, current, round.sum, encoding, credited, test)
 	var expectedState wire.Digest
 	if isApplied && next.OptimizerState != nil {

@@ -50,11 +50,18 @@ def round_up_norms(norms: Any) -> Any:
     return np.exp2(np.ceil(np.log2(np.maximum(norms, 2.0**-40)))) * (norms > 0)
 
 
+def compute_limit_factors(tensors: list[Any]) -> Any:
+    """Return the ratio of each tensor's limit to its level."""
+    sizes = np.array([values.size for values in tensors])
+    sizes = np.maximum(sizes, min(2**17, max(2**20, sizes.sum() // 3) // len(sizes)))
+    return 2 * np.sqrt(sizes.sum() / sizes)
+
+
 def compute_limits(tensors: list[Any], levels: Any) -> Any:
     """Return the limit of each tensor. For the level 0, it follows from the tensor's values."""
     norms = [np.linalg.norm(values.astype(np.float64)) * np.sqrt(min(1, 4096 / values.size)) or 1 for values in tensors]
     default_levels = np.minimum(round_up_norms(np.array(norms)), levels.max() or np.inf)
-    return 2 * np.sqrt(len(tensors)) * np.where(levels > 0, levels, default_levels)
+    return compute_limit_factors(tensors) * np.where(levels > 0, levels, default_levels)
 
 
 def adapt_level(level: float, reports: Any) -> float:
@@ -108,10 +115,11 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
     norms = np.array(
         [[np.linalg.norm(update[name].astype(np.float64) - previous[name]) for name in names] for update in updates]
     )
+    limit_factors = compute_limit_factors(tensors)
     possible_levels = [
         levels
         for levels in possible_levels
-        if math.isclose(records[0]["result"].get("norm_limit", 0), 2 * np.sqrt(len(names)) * levels.max(), rel_tol=1e-6)
+        if math.isclose(records[0]["result"].get("norm_limit", 0), max(limit_factors * levels), rel_tol=1e-6)
         and all(map(matches_clipping, all_factors, norms / compute_limits(tensors, levels)))
     ]
     assert possible_levels, f"no documented levels give the limit and the clipping factors of round {round_number}"
@@ -127,8 +135,6 @@ def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> An
     for name, limit in zip(names, limits, strict=True):
         values = previous[name].astype(np.float64).ravel()
         expected = values + steps[name]
-        if name.endswith("running_var"):
-            expected = np.maximum(expected, values / 4)
         bound = WORKSTATION_COUNT * limit / 2**26 + np.spacing(np.abs(following[name])).astype(np.float64).ravel()
         np.testing.assert_array_less(np.abs(following[name].ravel() - expected), bound, err_msg=name)
     next_levels = [

@@ -65,7 +65,7 @@ func (scenario *Scenario) Validate() error {
 	if err := errors.Join(problems...); err != nil {
 		return err
 	}
-	return scenario.checkValueBits()
+	return nil
 }
 
 func (scenario *Scenario) validateFault(prefix string, fault ValidatorFault) error {

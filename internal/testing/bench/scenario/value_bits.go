@@ -1,36 +1,32 @@
 package scenario
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/secagg/layerproof"
 )
 
 const minValueBits, maxValueBits = 2, 11
 
 // GetValueBits returns the most bits of a value that keep every update within its norm budget in a full roster, where
-// budgets are smallest. It is below minValueBits if the scenario is too large.
+// budgets are smallest. Each budget carries minValueBits.
 func (scenario *Scenario) GetValueBits() int {
 	memberCount := 0
 	for _, count := range scenario.Hospitals {
 		memberCount += count
 	}
 	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(memberCount)}
-	encoding := model.Encoding{MemberCount: memberCount}
+	study := membership.NewStudy(model.NewFlatManifest(scenario.ParameterCount))
+	encoding := study.Settings.GetEncoding(nil, memberCount)
 	if scenario.MayHaveTwoLayers() {
-		count := slices.Max(scenario.Hospitals)
-		heaviest := model.Weight{SampleCount: uint64(count), TotalSampleCount: weight.TotalSampleCount}
-		encoding.ScaleLimit = encoding.ComputeScaleLimit(heaviest, min(count, membership.MaxBatchSize),
-			scenario.ParameterCount, layerproof.MaxBatchBudget)
+		encoding = study.GetTwoLayerEncoding(memberCount, slices.Max(scenario.Hospitals))
 	}
-	budget := float64(encoding.ComputeBudget(weight, scenario.ParameterCount))
+	budget := float64(study.Manifest.NewBudgets(encoding).ComputeBudget(weight))
 	length := float64(scenario.ParameterCount)
 	bitCount := maxValueBits
-	for ; bitCount >= minValueBits; bitCount-- {
+	for ; bitCount > minValueBits; bitCount-- {
 		// The square of a uniform value has a standard deviation of at most 3/8 of its maximum. The sum of the squares
 		// gets six standard deviations, because computing the norm of every update would take as long as the run.
 		maxSquare := math.Ldexp(1, 2*bitCount-2)
@@ -49,13 +45,4 @@ func (scenario *Scenario) MayHaveTwoLayers() bool {
 		slices.ContainsFunc(scenario.WorkstationFaults, func(fault WorkstationFault) bool {
 			return fault.Kind == GarbageUpdate
 		})
-}
-
-// checkValueBits requires valid hospitals and parameters.
-func (scenario *Scenario) checkValueBits() error {
-	if scenario.GetValueBits() < minValueBits {
-		return fmt.Errorf("parameters is %d: with these hospitals, an update of %d-bit values exceeds its norm budget",
-			scenario.ParameterCount, minValueBits)
-	}
-	return nil
 }

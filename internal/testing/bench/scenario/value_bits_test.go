@@ -1,22 +1,22 @@
 package scenario
 
 import (
-	"slices"
-	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
 
 func TestValueBitsAreTheMostThatFitTheBudget(t *testing.T) {
 	for _, test := range []struct{ memberCount, parameterCount, expected int }{
-		{20, 1000, 11}, {2400, 50_000, 8}, {2400, 5_000_000, 5}, {24_000, 5_000_000, 2},
+		{20, 1000, 11}, {2400, 50_000, 8}, {2400, 5_000_000, 6}, {24_000, 5_000_000, 6},
 	} {
 		parsed := Scenario{Hospitals: []int{test.memberCount}, ParameterCount: test.parameterCount}
 		update := make([]int32, test.parameterCount)
 		parsed.FillUpdate(update, 1, 1, 0)
 		weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(test.memberCount)}
-		budget := model.Encoding{MemberCount: test.memberCount}.ComputeBudget(weight, test.parameterCount)
+		encoding := model.Encoding{MemberCount: test.memberCount}
+		budget := model.NewFlatManifest(test.parameterCount).NewBudgets(encoding).ComputeBudget(weight)
 		norm := model.ComputeNorm(update)
 		bitCount := parsed.GetValueBits()
 		if bitCount != test.expected || norm > budget || bitCount < maxValueBits && 2*norm <= budget {
@@ -25,11 +25,13 @@ func TestValueBitsAreTheMostThatFitTheBudget(t *testing.T) {
 	}
 }
 
-func TestScenarioThatExceedsTheBudgetIsRefused(t *testing.T) {
-	parsed := parseValidFile(t)
-	parsed.Hospitals = slices.Repeat([]int{25_000}, 4)
-	parsed.ParameterCount = 5_000_000
-	if err := parsed.Validate(); err == nil || !strings.Contains(err.Error(), "exceeds its norm budget") {
-		t.Errorf("error is %v, expected one about the norm budget", err)
+func TestSmallestBudgetCarriesTheLeastValueBits(t *testing.T) {
+	const memberCount = membership.MaxTotalQuota
+	study := membership.NewStudy(model.NewFlatManifest(model.MaxParameterCount))
+	budgets := study.Manifest.NewBudgets(study.GetTwoLayerEncoding(memberCount, memberCount))
+	budget := float64(budgets.ComputeBudget(model.Weight{SampleCount: 1, TotalSampleCount: memberCount}))
+	// Values from -2 to 1 have the mean square 1.5.
+	if meanSquare := budget * budget / model.MaxParameterCount; meanSquare < 2 {
+		t.Errorf("the budget allows the mean square %g, expected at least 2", meanSquare)
 	}
 }

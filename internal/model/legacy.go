@@ -1,8 +1,13 @@
 package model
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
-// Protocols 3 and 4 added noise to each score. Their rounds replay to the same evaluations with the formulas here.
+// This file holds what the log entries of protocols 3 and 4 depend on. No validator applies an aggregate of those.
+
+// Protocols 3 and 4 added noise to each score.
 const (
 	legacyDrawCount      = 5
 	legacyScoreDeviation = 0.16
@@ -41,4 +46,20 @@ func (noise *LegacyMetricNoise) getScoreVariance(weight Weight, memberCount int,
 // GetLegacyUpdateLength is GetUpdateLength for protocols 3 and 4, whose metrics had two tallies.
 func (manifest *Manifest) GetLegacyUpdateLength(metrics []Metric) int {
 	return manifest.CountParameters() + 2*tallyLength*len(metrics)
+}
+
+// NewLegacyBudgets is NewBudgets for protocols 3 and 4, whose budgets added up to at most maxBudget.
+func (manifest *Manifest) NewLegacyBudgets(encoding Encoding) Budgets {
+	const maxBudget = 94_906_265
+	count := uint64(encoding.MemberCount)
+	allowance := min(computeRoundingAllowance(manifest.GetLegacyUpdateLength(encoding.Metrics)),
+		maxBudget/2/max(1, count))
+	scale := min(cmp.Or(encoding.ScaleLimit, minScale), maxBudget-count*(allowance+1))
+	return Budgets{scale: scale, allowance: allowance}
+}
+
+// GetLegacyMaxNormLimit is GetMaxNormLimit for protocols 3 and 4, in which all tensors had equal shares.
+func (manifest *Manifest) GetLegacyMaxNormLimit(encoding Encoding) float64 {
+	factor := limitHeadroom * math.Sqrt(float64(manifest.countEncodedTensors()))
+	return cmp.Or(encoding.NormLimit, factor*encoding.NormLevels.getMax().getNorm())
 }
