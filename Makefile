@@ -45,7 +45,7 @@ VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: help build run-tools simulator demo test test-go witness-tools test-quick test-mutations test-toolchains test-upgrade
+.PHONY: help build run-tools simulator demo test test-go witness-tools test-changed test-quick test-mutations test-toolchains test-upgrade
 .PHONY: golden record-ledger lint lint-go vulnerabilities cross race race-virtual-time race-real-time fuzz install dist clean
 
 help: ## List the targets
@@ -71,6 +71,9 @@ test-go: witness-tools ## Run the Go tests, and those of the kernels again witho
 	go test -timeout $(TEST_TIMEOUT) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)')
 	$(WITHOUT_SIMD) go test $(KERNEL_PACKAGES)
 	$(WITHOUT_SIMD) go test ./internal/cli/doctor -run SIMD
+
+test-changed: witness-tools ## Run the Go tests that the changes since BASE (default: HEAD) can affect
+	go test -timeout $(TEST_TIMEOUT) ./internal/testing/architecture $$(tools/list-changed-packages.sh $(or $(BASE),HEAD))
 
 test-quick: ## Run the fast Go tests and one simulated consortium
 	go test -vet=off -skip '$(SLOW_TESTS)' $$(go list ./... | grep -Ev '$(SLOW_PACKAGES)')
