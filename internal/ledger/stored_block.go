@@ -30,7 +30,8 @@ func (executed *position) advanceToBlock(block *trackedBlock) *protocol.Finalize
 	executed.Height = block.Header.Height
 	executed.Digest = block.digest
 	finalized := &protocol.FinalizedBlock{
-		Height: executed.Height, Anchor: wire.Encode(executed), SizeBytes: len(wire.Encode(block.Block)),
+		Height: executed.Height, Digest: block.digest, Anchor: wire.Encode(executed),
+		SizeBytes: len(wire.Encode(block.Block)),
 	}
 	for _, payload := range block.payloads {
 		unsigned := *payload

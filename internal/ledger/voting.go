@@ -36,8 +36,9 @@ func (instance *instance) voteOnProposal() {
 
 // logVote lets tools/promisecheck determine whether the votes for a block preceded the loss of the quorum.
 func (instance *instance) logVote() {
-	header := instance.chain.proposed.Header
-	instance.logger.Debug("vote cast", "view", header.View, "height", header.Height)
+	block := instance.chain.proposed
+	instance.logger.Debug("vote cast", "view", block.Header.View, "height", block.Header.Height,
+		"digest", block.digest, "parent", block.Header.Parent)
 }
 
 // takeVotingTurn allows one vote or refusal in each tick once several views in a row have ended without a quorum

@@ -34,7 +34,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	entries, next := state.ExecuteBlock(block)
 	node.log.Append(frontier, entries)
 	node.Logger.Debug("block executed", "height", state.Height, "round", state.Domain.Round, "phase", state.Phase,
-		"has_result", next != nil)
+		"has_result", next != nil, "digest", block.Digest)
 	node.recorder.RecordBlock()
 	node.recordActionOutcomes()
 	node.requestUpdate(0)

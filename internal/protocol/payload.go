@@ -114,6 +114,8 @@ func (payload *Payload) ComputeDigest(ledger wire.Digest) wire.Digest {
 type FinalizedBlock struct {
 	// Height counts finalized blocks from 1, across epochs.
 	Height uint64
+	// Digest identifies the block in the debug log.
+	Digest wire.Digest
 	// Anchor is the ledger's encoding of what it needs to continue after this block. Snapshots include it.
 	Anchor []byte
 	// Payloads have passed validation. A faulty leader may repeat one that an earlier block holds.

@@ -251,8 +251,8 @@ func (run *fixture) addFault(kind string, scenarioIndex int, validators ...int) 
 func (run *fixture) setCommits(offsets ...int) {
 	for height, offset := range offsets {
 		run.files["logs/validator-0.log"] += fmt.Sprintf("time=%s level=DEBUG msg=\"block executed\" height=%d "+
-			"round=1 phase=recovery has_result=false\n",
-			testStart.Add(time.Duration(offset)*time.Second).Format(time.RFC3339), height)
+			"round=1 phase=recovery has_result=false digest=block%d\n",
+			testStart.Add(time.Duration(offset)*time.Second).Format(time.RFC3339), height, height)
 	}
 }
 

@@ -35,7 +35,7 @@ const (
 )
 
 var commitPattern = regexp.MustCompile(
-	`^time=(\S+) .*msg="block executed" height=(\d+) round=(\d+) phase=(\w+) has_result=(\w+)`)
+	`^time=(\S+) .*msg="block executed" height=(\d+) round=(\d+) phase=(\w+) has_result=(\w+) digest=(\w+)`)
 
 // commit is the first execution of a block by any validator.
 type commit struct {
@@ -43,6 +43,7 @@ type commit struct {
 	round      int
 	height     int
 	validator  int
+	digest     string
 	// isRecovering reports that shares or votes are due, so the ledger is not idle.
 	isRecovering, hasResult bool
 }
@@ -61,7 +62,7 @@ func (check *checker) readCommits() []commit {
 				key := [2]int{round, height}
 				if first, isKnown := byHeight[key]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
 					byHeight[key] = commit{
-						executedAt, round, height, validator,
+						executedAt, round, height, validator, match[6],
 						match[4] == "recovery" && match[5] == "false", match[5] == "true",
 					}
 				}

@@ -11,12 +11,14 @@ import (
 	"time"
 )
 
-var votePattern = regexp.MustCompile(`^time=(\S+) .*msg="vote cast" epoch=(\d+) view=(\d+) height=(\d+)`)
+var votePattern = regexp.MustCompile(
+	`^time=(\S+) .*msg="vote cast" epoch=(\d+) view=(\d+) height=(\d+) digest=(\w+) parent=(\w+)`)
 
 // loggedVote is a validator's vote for a block, or its proposal.
 type loggedVote struct {
 	castAt                         time.Time
 	validator, epoch, view, height int
+	digest, parent                 string
 }
 
 // readVotes returns the votes of the latest epoch that were cast up to endTime. It needs logs of level debug.
@@ -35,7 +37,8 @@ func (check *checker) readVotes(endTime time.Time) []loggedVote {
 			view, _ := strconv.Atoi(match[3])
 			height, _ := strconv.Atoi(match[4])
 			if err == nil && !castAt.After(endTime) {
-				byEpoch[epoch] = append(byEpoch[epoch], loggedVote{castAt, validator, epoch, view, height})
+				vote := loggedVote{castAt, validator, epoch, view, height, match[5], match[6]}
+				byEpoch[epoch] = append(byEpoch[epoch], vote)
 				latestEpoch = max(latestEpoch, epoch)
 			}
 		}
@@ -43,32 +46,38 @@ func (check *checker) readVotes(endTime time.Time) []loggedVote {
 	return byEpoch[latestEpoch]
 }
 
-// isFinalizedByEarlierProposal reports whether a block above executed, in the view after its parent's, was proposed
-// before the split and has a quorum of votes that are from before the split or from the executing validator's side.
-// Votes do not expire, so that side can complete a quorum at any time.
+// isFinalizedByEarlierProposal reports whether a descendant of executed, in the view after its parent's, was
+// proposed before the split and has a quorum of votes that are from before the split or from the executing
+// validator's side. Votes do not expire, so that side can complete a quorum at any time.
 func (check *checker) isFinalizedByEarlierProposal(executed commit, split interval) bool {
 	if check.splitSideSize <= 0 || !slices.Contains(check.splits, split) {
 		return false
 	}
-	type blockKey struct{ view, height int }
-	votersByBlock, isEarlierBlock := map[blockKey]map[int]bool{}, map[blockKey]bool{}
+	votersByDigest := map[string]map[int]bool{}
+	// earlierBlocks holds a vote for each block that was proposed before the split.
+	earlierBlocks := map[string]loggedVote{}
 	for _, vote := range check.readVotes(executed.executedAt) {
 		isEarlier := vote.castAt.Before(split.start.Add(clockTolerance))
 		isOnSameSide := (vote.validator < check.splitSideSize) == (executed.validator < check.splitSideSize)
 		if !isEarlier && !isOnSameSide {
 			continue
 		}
-		block := blockKey{vote.view, vote.height}
-		if votersByBlock[block] == nil {
-			votersByBlock[block] = map[int]bool{}
+		if votersByDigest[vote.digest] == nil {
+			votersByDigest[vote.digest] = map[int]bool{}
 		}
-		votersByBlock[block][vote.validator] = true
-		isEarlierBlock[block] = isEarlierBlock[block] || isEarlier
+		votersByDigest[vote.digest][vote.validator] = true
+		if isEarlier {
+			earlierBlocks[vote.digest] = vote
+		}
 	}
-	for block, voters := range votersByBlock {
-		parent := blockKey{block.view - 1, block.height - 1}
-		if block.height > executed.height && isEarlierBlock[block] && isEarlierBlock[parent] &&
-			len(voters) >= getQuorum(len(check.getValidatorsAt(split.start))) {
+	for digest, block := range earlierBlocks {
+		parent := earlierBlocks[block.parent]
+		ancestor := parent
+		for range parent.height - executed.height {
+			ancestor = earlierBlocks[ancestor.parent]
+		}
+		if ancestor.digest == executed.digest && parent.view == block.view-1 &&
+			len(votersByDigest[digest]) >= getQuorum(len(check.getValidatorsAt(split.start))) {
 			return true
 		}
 	}

@@ -17,14 +17,17 @@ func newLateCommitFixture(editVotes func([]loggedVote), laterOffsets ...int) *fi
 	for index, offset := range []time.Duration{99 * time.Second, 99 * time.Second, 104 * time.Second} {
 		votes = append(votes, loggedVote{
 			castAt: testStart.Add(offset), validator: 2 - index, epoch: 2, view: 7, height: 2,
+			digest: "block2", parent: "block1",
 		})
 	}
-	votes = append(votes, loggedVote{castAt: votes[0].castAt, validator: 3, epoch: 2, view: 6, height: 1})
+	votes = append(votes, loggedVote{
+		castAt: votes[0].castAt, validator: 3, epoch: 2, view: 6, height: 1, digest: "block1", parent: "block0",
+	})
 	editVotes(votes)
 	for _, vote := range votes {
 		run.files[fmt.Sprintf("logs/validator-%d.log", vote.validator)] += fmt.Sprintf(
-			"time=%s level=DEBUG msg=\"vote cast\" epoch=%d view=%d height=%d\n",
-			vote.castAt.Format(time.RFC3339Nano), vote.epoch, vote.view, vote.height)
+			"time=%s level=DEBUG msg=\"vote cast\" epoch=%d view=%d height=%d digest=%s parent=%s\n",
+			vote.castAt.Format(time.RFC3339Nano), vote.epoch, vote.view, vote.height, vote.digest, vote.parent)
 	}
 	return run
 }
@@ -43,15 +46,23 @@ func TestCommitDuringASplitNeedsAQuorumForAnEarlierProposal(t *testing.T) {
 			votes[0].castAt = testStart.Add(100*time.Second + clockTolerance)
 			votes[1].castAt = votes[0].castAt
 		},
-		"vote after the execution":  func(votes []loggedVote) { votes[2].castAt = testStart.Add(106 * time.Second) },
-		"repeated voter":            func(votes []loggedVote) { votes[2].validator = 1 },
-		"vote on the other side":    func(votes []loggedVote) { votes[2].validator = 3 },
-		"parent of an earlier view": func(votes []loggedVote) { votes[3].view-- },
-		"different views":           func(votes []loggedVote) { votes[2].view++ },
-		"votes of an ended epoch":   func(votes []loggedVote) { votes[3].epoch++ },
+		"vote after the execution":     func(votes []loggedVote) { votes[2].castAt = testStart.Add(106 * time.Second) },
+		"repeated voter":               func(votes []loggedVote) { votes[2].validator = 1 },
+		"vote on the other side":       func(votes []loggedVote) { votes[2].validator = 3 },
+		"parent of an earlier view":    func(votes []loggedVote) { votes[3].view-- },
+		"different blocks of one view": func(votes []loggedVote) { votes[2].digest = "other" },
+		"child of another block": func(votes []loggedVote) {
+			for index := range 3 {
+				votes[index].parent = "other"
+			}
+			votes[3].digest = "other"
+		},
+		"votes of an ended epoch": func(votes []loggedVote) { votes[3].epoch++ },
 		"no votes for a child": func(votes []loggedVote) {
 			for index := range votes {
 				votes[index].height = 1
+				votes[index].digest = "block1"
+				votes[index].parent = "block0"
 			}
 		},
 	} {
