@@ -18,12 +18,12 @@ const minStallTimeout = failover.MinStallTimeout
 type operation struct {
 	name  string
 	round uint64
-	// The next six fields are those of failover.Request.
-	stallTimeout                  time.Duration
-	gracePeriod, maxOverloadPause time.Duration
-	checkInTimeout                time.Duration
-	phaseEnd                      time.Time
-	spread                        int
+	// uploadRound is set for an upload.
+	uploadRound *Round
+	// The next three fields are those of failover.Request.
+	stallTimeout time.Duration
+	phaseEnd     time.Time
+	spread       int
 	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
 	watchesForRollback bool
 	// proveRefusal, if not nil, asks a validator that refused for a certified entry that settles the
@@ -57,11 +57,13 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	driver := &operationDriver{operation: options, client: client, lastFailure: errors.New("no validator has answered")}
 	client.pool.mutex.Lock()
 	defer client.pool.mutex.Unlock()
-	driver.state = client.pool.machine.StartOperation(failover.Request{
-		Round: options.round, Timeout: options.stallTimeout, GracePeriod: options.gracePeriod,
-		MaxOverloadPause: options.maxOverloadPause, CheckInTimeout: options.checkInTimeout,
-		PhaseEnd: options.phaseEnd, Spread: options.spread,
-	})
+	request := failover.Request{
+		Round: options.round, Timeout: options.stallTimeout, PhaseEnd: options.phaseEnd, Spread: options.spread,
+	}
+	if round := options.uploadRound; round != nil {
+		request.SetUploadTimes(&round.opening.Opening, round.enrollment.Hospital)
+	}
+	driver.state = client.pool.machine.StartOperation(request)
 	return driver
 }
 

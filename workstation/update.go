@@ -101,9 +101,8 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	receipt, err := run(operation{
 		name: "submit the update", round: update.round.GetNumber(), proveRefusal: update.round.proveEnd,
 		stallTimeout: max(time.Duration(opening.Settings.GracePeriod), update.round.client.pool.silenceTimeout),
-		gracePeriod:  opening.Settings.GetUploadGracePeriod(opening.GetUpdateLength()),
 		phaseEnd:     update.round.getUploadEnd(), spread: failover.UploadSpread,
-		maxOverloadPause: opening.Settings.GetMaxOverloadPause(), checkInTimeout: update.round.GetCheckInTimeout(),
+		uploadRound: update.round,
 	})
 	if err != nil {
 		return nil, err

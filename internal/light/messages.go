@@ -119,6 +119,7 @@ func (light *Node) getPeerStatus() peers.Status {
 	status := peers.Status{Epoch: light.trust.verifier.GetEpoch()}
 	status.Round, status.Phase = light.getPosition()
 	status.HasWaitingWorkstations = light.Host.Now().Sub(light.workstationRefusedAt) < light.peers.GetContactTimeout()
+	status.IsOutOfService = light.describeUnreadiness() != "" || !light.peers.IsHeardByQuorum(light.context.Committee)
 	if roles := light.roles; roles != nil {
 		status.Height = roles.eventCount
 		status.IsBusy = roles.gateway != nil && roles.gateway.IsBusy()

@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -136,6 +135,7 @@ func TestPageInTransitAtTheOpeningCostsNoCheckIn(t *testing.T) {
 	if err := checkSlowCheckIn(t, false); err != nil {
 		t.Error(err)
 	}
-	knownissue.ExpectFailure(t, "a check of a missed round delays the opening on a slow link",
-		func() error { return checkSlowCheckIn(t, true) })
+	if err := checkSlowCheckIn(t, true); err != nil {
+		t.Error(err)
+	}
 }

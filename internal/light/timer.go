@@ -16,6 +16,7 @@ type timer struct {
 	peers   *peers.Table
 	context *round.Context
 	phase   protocol.Phase
+	bound   time.Duration
 	// start and deadline are zero until f+1 validators have stated a deadline.
 	start, deadline  time.Time
 	updatedAt, dueAt time.Time
@@ -39,6 +40,7 @@ func (timer *timer) update() {
 		if timer.start.IsZero() {
 			timer.start = deadline.Add(-max(deadline.Sub(now), timer.getTimeout()))
 			timer.foundAt = now
+			timer.resumption.RecordStart(now, deadline, timer.getTimeout())
 		}
 		// A stated deadline moves if the quorum is lost before it, so only the validators' word ends the phase.
 		timer.dueAt, _ = timer.peers.FindDueTime(timer.context.Committee, timer.context.Domain.Round, timer.phase)
@@ -93,6 +95,9 @@ func (timer *timer) GetWindow() (start, deadline time.Time) {
 
 // GetDueTime implements gateway.Timer.
 func (timer *timer) GetDueTime() time.Time { return timer.dueAt }
+
+// GetBound implements gateway.Timer.
+func (timer *timer) GetBound() time.Duration { return timer.bound }
 
 // AwaitsRepeatedUploads implements gateway.Timer.
 func (timer *timer) AwaitsRepeatedUploads() bool {

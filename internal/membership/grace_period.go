@@ -2,9 +2,6 @@ package membership
 
 import "time"
 
-// faultyColleagueCount is the number of faulty workstations whose drafts the grace period of the uploads covers.
-const faultyColleagueCount = 16
-
 // GetEvidenceTime returns what a timeout for a countersignature adds for its evidence. It allows for one core without
 // vector instructions (journal/mask-layers.md).
 func (settings *Settings) GetEvidenceTime(updateLength int) time.Duration {
@@ -22,7 +19,6 @@ func (settings *Settings) GetMaxOverloadPause() time.Duration {
 }
 
 // GetUploadGracePeriod returns GracePeriod plus the evidence time of the drafts that faulty workstations can force.
-// Each draft takes it twice: until its first countersignature, and in the wait for the others.
 func (settings *Settings) GetUploadGracePeriod(updateLength int) time.Duration {
 	return time.Duration(settings.GracePeriod) + 2*faultyColleagueCount*settings.GetEvidenceTime(updateLength)
 }

@@ -29,6 +29,8 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 	}
 	status.HasWaitingWorkstations = sender.lag.hasWaitingWorkstations()
 	roles := sender.roleManager.roles
+	status.IsOutOfService = roles == nil || sender.lag.isInEndedPhase() ||
+		!sender.peers.IsHeardByQuorum(sender.state.Committee)
 	if roles == nil || roles.phase != status.Phase {
 		return status
 	}

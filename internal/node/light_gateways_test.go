@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -150,7 +151,9 @@ func TestStandbyKeyCountsOnlyInItsOwnRounds(t *testing.T) {
 func TestStandbyHeartbeatCountsAsWorkInProgress(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 2)
 	standby := enrollStandby(cluster, 1)
-	cluster.CheckIn(cluster.Workstations[1:]...)
+	cluster.CheckIn(slices.DeleteFunc(slices.Clone(cluster.Workstations), func(other *nodetest.Workstation) bool {
+		return other.ID == 2*uint32(standbyHospital)
+	})...)
 	busy := peers.Status{Epoch: membership.FirstEpoch, Round: 2, Phase: protocol.PhaseCheckIn, IsBusy: true}
 	for range nodetest.PhaseTimeout/time.Second + 4 {
 		standby.broadcastMessage(wire.NewMessage(wire.KindPeerStatus, busy))

@@ -96,7 +96,7 @@ func TestNoReceiptWithoutFinalityOrWithoutAQuorumOfSignatures(t *testing.T) {
 	}
 }
 
-func TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastTheGracePeriod(t *testing.T) {
+func TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastItsBound(t *testing.T) {
 	cluster := startSubmitPhase(t)
 	deadline := cluster.GetTime().Add(cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -111,7 +111,7 @@ func TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastTheGracePeriod(t *testin
 	cluster.RunFor(nodetest.PhaseTimeout - time.Second)
 	cluster.Upload(cluster.Workstations[1:]...)
 	result := cluster.RequirePublished(cluster.Workstations[1:]...)
-	limit := deadline.Add(time.Duration(cluster.Genesis.Membership.Settings.GracePeriod) + time.Second)
+	limit := deadline.Add(cluster.GetUploadBound(faultyIndex) + time.Second)
 	if result.Time.Before(deadline) || result.Time.After(limit) || cluster.GetTime().After(limit) {
 		t.Fatalf("the agreed time is %v and the round ended at %v, expected %v to %v",
 			result.Time, cluster.GetTime(), deadline, limit)

@@ -130,6 +130,7 @@ func (manager *roleManager) enterPhase() {
 	roles.close()
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
+	roles.timer.Self = roles.self
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	roles.timer.IsVerifyingShardSince = roles.custodian.IsVerifyingShardSince
 	manager.normReports.expireLevels(state)
@@ -173,7 +174,7 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 		if manager.releases.isClosureLost() && !state.HasFailureNoticeOf(identity.ValidatorIndex(roles.self)) {
 			roles.timer.SubmitLossNotice()
 		} else if state.Phase != protocol.PhaseSubmit || manager.releases.isRosterRecorded() {
-			roles.timer.UpdateNotice(getOwnStatus().AnnouncesWork(state.Domain.Round, state.Phase))
+			roles.timer.UpdateNotice(getOwnStatus())
 		}
 	} else {
 		roles.timer.UpdateDeadline(true)

@@ -13,7 +13,7 @@ func (node *Node) updateStatistics() {
 	node.participations.Update(node.state.Committee, false)
 	node.recorder.WatchQuorum()
 	if roles := node.roleManager.roles; roles != nil && roles.timer != nil {
-		node.recorder.RecordTimer(roles.phase, roles.timer.GetDueTime())
+		node.recorder.RecordTimer(roles.phase, roles.timer.GetDueTime(), roles.timer.ListHolds())
 	}
 	node.recorder.RecordServedResults(func(result *auditlog.RoundResult, logIndex int64) bool {
 		hasArtifacts := result.Outcome != auditlog.OutcomePublished ||

@@ -47,10 +47,12 @@ func newLargestOverview() *governance.Overview {
 }
 
 func TestLargestHonestResponsesAreWithinTheLimits(t *testing.T) {
-	const epochCount, statusRoundCount = 5000, 144
+	const epochCount, statusRoundCount = 5000, 32
 	peer := protocol.PeerHealth{Standby: &protocol.StandbyHealth{}}
 	statistics := protocol.RoundStatistics{Waits: make([]protocol.Wait, len(protocol.Steps))}
 	statistics.Waits[0].SilentHospitals = make([]string, membership.MaxValidators)
+	statistics.Waits[1].OtherHospitals = make([]string, protocol.MaxOtherHospitalCount)
+	statistics.Waits[2].OtherHospitals = statistics.Waits[1].OtherHospitals
 	for operation, response := range map[protocol.Operation]protocol.Response{
 		protocol.GetGovernance: {Overview: newLargestOverview()},
 		protocol.GetEntries:    {Entries: make([][]byte, protocol.MaxEntriesPerResponse)},

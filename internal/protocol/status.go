@@ -182,7 +182,12 @@ type Wait struct {
 	Duration time.Duration `json:"duration_ns"`
 	// SilentHospitals replaces Hospital for StepQuorum. It is empty if validators sent heartbeats, but no votes.
 	SilentHospitals []string `json:"silent_hospitals,omitempty"`
+	// OtherHospitals held the phase for at least half as long as Hospital.
+	OtherHospitals []string `json:"other_hospitals,omitempty"`
 }
+
+// MaxOtherHospitalCount bounds Wait.OtherHospitals.
+const MaxOtherHospitalCount = 24
 
 // Step says what a round waited for.
 type Step string
@@ -196,6 +201,10 @@ const (
 	// StepAbsence and StepDropout name the one with the most missing workstations, with the wait for the deadline.
 	StepAbsence Step = "absence"
 	StepDropout Step = "dropout"
+	// StepCheckInHold and StepUploadHold name the last one whose gateways were not drained, with its time after the
+	// deadline.
+	StepCheckInHold Step = "check_in_hold"
+	StepUploadHold  Step = "upload_hold"
 	// StepLeader names a leader that was replaced, with the time without a block.
 	StepLeader Step = "leader"
 	// StepQuorum is the time in which this validator had no quorum. The other steps exclude it.
@@ -203,4 +212,7 @@ const (
 )
 
 // Steps lists all values of Step.
-var Steps = []Step{StepCheckIn, StepUpload, StepResultVote, StepAbsence, StepDropout, StepLeader, StepQuorum}
+var Steps = []Step{
+	StepCheckIn, StepUpload, StepResultVote, StepAbsence, StepDropout, StepCheckInHold, StepUploadHold,
+	StepLeader, StepQuorum,
+}

@@ -19,8 +19,8 @@ type Attempt struct {
 	silentSince time.Time
 	// isOnlyLate is set while a late heartbeat is the only reason for silentSince.
 	isOnlyLate bool
-	// isStartedAsRepeated is the result of IsRepeatedUpload at the start.
-	isStartedAsRepeated bool
+	// isStartedAsRepeated is the result of IsRepeatedUpload at the start. isAccepted is set by RecordUploadStart.
+	isStartedAsRepeated, isAccepted bool
 	// isStalled lets another attempt start inside the hospital, and isAbandoned also at another hospital. Advance sets
 	// both. The attempt stays open, because it may still succeed.
 	isStalled, isAbandoned bool
@@ -109,18 +109,30 @@ func (attempt *Attempt) RecordSilence(now time.Time, isSilent bool) {
 
 // RecordUploadStart reports that the gateway has accepted the update.
 func (attempt *Attempt) RecordUploadStart(now time.Time) {
+	attempt.isAccepted = true
+	attempt.operation.isPunctual = true
 	attempt.startDeadline(now)
+	attempt.allowDelivery(now)
 	attempt.withdrawSubstitutes(now)
+}
+
+// allowDelivery gives an own gateway the time of its batches on the hospital's link, which a second upload would share.
+func (attempt *Attempt) allowDelivery(now time.Time) {
+	if end := now.Add(attempt.operation.request.DeliveryTime); attempt.IsAtOwnGateway() && end.After(attempt.deadline) {
+		attempt.deadline = end
+		attempt.stallAt = end
+	}
 }
 
 // RecordUploadEnd reports the last byte of the update. The gateway has stated that the receipt takes receiptWithin.
 func (attempt *Attempt) RecordUploadEnd(now time.Time, receiptWithin time.Duration) {
 	attempt.promisedAt = now.Add(doubleDuration(receiptWithin, attempt.doublingCount))
 	attempt.isCommitted = !attempt.IsAtOwnGateway()
+	attempt.allowDelivery(now)
 	// A failover after the end of the phase earns nothing, and would add to the overload that delays the receipt.
 	request := &attempt.operation.request
 	isFailoverLate := attempt.promisedAt.After(request.PhaseEnd) || attempt.deadline.After(request.PhaseEnd)
-	closesAt := request.PhaseEnd.Add(request.GracePeriod + request.MaxOverloadPause)
+	closesAt := request.PhaseEnd.Add(request.MaxHoldTime)
 	if attempt.IsAtOwnGateway() && isFailoverLate && closesAt.After(attempt.promisedAt) {
 		attempt.promisedAt = closesAt
 	}
@@ -181,9 +193,6 @@ func (attempt *Attempt) recordFailure(now time.Time) {
 	operation.removeAttempt(attempt)
 	failed := operation.getCandidate(attempt.Gateway)
 	failed.state = candidateAttemptFailed
-	if attempt.IsAtOwnGateway() && !attempt.promisedAt.IsZero() {
-		failed.hasLostUpload = true
-	}
 	// The first failure may only be the end of an idle connection, so a probe of a local gateway decides at once. After
 	// a further one the longest backoff applies, which leaves time to select a remote gateway.
 	failed.backoff.retryAt = now

@@ -10,62 +10,72 @@ import (
 
 const lostUploadGracePeriod = 10 * time.Second
 
-// loseUpload crashes the own gateway after it has the update, which all others refuse as late.
-func loseUpload() (*scriptedDriver, *Operation) {
+// holdUpload leaves the update with the own gateway for longer than it has stated. All others refuse it as late.
+func holdUpload() (*scriptedDriver, *Operation, *Attempt) {
 	driver := newScriptedDriver(4)
-	request := Request{Round: 1, Timeout: time.Hour, GracePeriod: lostUploadGracePeriod}
-	operation := driver.machine.StartOperation(request)
-	attempt := operation.Advance(startTime).Attempts[0]
-	attempt.RecordUploadEnd(startTime, time.Second)
-	attempt.Finish(startTime, VerdictFailed)
+	operation := driver.machine.StartOperation(Request{Round: 1, GracePeriod: lostUploadGracePeriod})
+	held := operation.Advance(startTime).Attempts[0]
+	held.RecordUploadStart(startTime)
+	held.RecordUploadEnd(startTime, 0)
 	for _, gateway := range driver.order[1:] {
 		refusal := protocol.Refusal{Code: protocol.RefusalLate}
 		operation.StartAttempt(startTime, gateway).FinishWithRefusal(startTime, refusal)
 	}
-	return driver, operation
+	return driver, operation, held
 }
 
-// checkRepeatedUpload restarts the own gateway after downtime, in which no gateway is ready.
-func checkRepeatedUpload(downtime time.Duration) error {
-	driver, operation := loseUpload()
-	for elapsed := time.Duration(0); elapsed < downtime+2*maxBackoff; elapsed += latency {
-		output := operation.Advance(startTime.Add(elapsed))
+// The own gateway crashes, and restarts after downtime, in which no gateway is ready.
+func TestLostUploadIsRepeatedAtARestartedGateway(t *testing.T) {
+	for _, downtime := range []time.Duration{5 * time.Second, time.Minute} {
+		driver, operation, held := holdUpload()
+		held.Finish(startTime, VerdictFailed)
+		err := checkRepeatedUpload(driver, operation, downtime+2*maxBackoff, func(gateway Gateway, now time.Time) bool {
+			return gateway == driver.order[0] && now.Sub(startTime) >= downtime
+		})
+		if err != nil {
+			t.Errorf("downtime=%v: %v", downtime, err)
+		}
+	}
+}
+
+func TestLostUploadIsRepeatedAtAValidatorThatHasRefusedIt(t *testing.T) {
+	driver, operation, held := holdUpload()
+	held.Finish(startTime, VerdictFailed)
+	isReady := func(gateway Gateway, _ time.Time) bool { return gateway != driver.order[0] }
+	if err := checkRepeatedUpload(driver, operation, time.Second, isReady); err != nil {
+		t.Error(err)
+	}
+}
+
+func checkRepeatedUpload(
+	driver *scriptedDriver, operation *Operation, timeout time.Duration, isReady func(Gateway, time.Time) bool,
+) error {
+	for now := startTime; now.Sub(startTime) < timeout; now = now.Add(latency) {
+		output := operation.Advance(now)
 		if output.Refusal != nil {
 			return output.Refusal
 		}
-		if len(output.Attempts) == 1 && output.Attempts[0].IsAtOwnGateway() {
+		if len(output.Attempts) == 1 && output.Attempts[0].IsRepeatedUpload() && isReady(output.Attempts[0].Gateway, now) {
 			return nil
 		}
-		verdict := VerdictSucceeded
-		if elapsed < downtime {
-			verdict = VerdictFailed
-		}
 		for _, gateway := range output.Probes {
-			driver.machine.FinishProbe(startTime.Add(elapsed), gateway, verdict)
+			verdict := VerdictFailed
+			if isReady(gateway, now) {
+				verdict = VerdictSucceeded
+			}
+			driver.machine.FinishProbe(now, gateway, verdict)
 		}
 	}
 	return errors.New("the workstation has not uploaded again")
 }
 
-func TestLostUploadIsRepeatedAtARestartedGateway(t *testing.T) {
-	if err := checkRepeatedUpload(5 * time.Second); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestLostUploadIsRepeatedAfterALongLossOfQuorum(t *testing.T) {
-	if err := checkRepeatedUpload(time.Minute); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestWaitForAGatewayThatStaysDownEndsWithTheRound(t *testing.T) {
-	driver, operation := loseUpload()
+func TestWaitForAGatewayThatKeepsTheUpdateEndsWithTheRound(t *testing.T) {
+	driver, operation, _ := holdUpload()
 	requireProofAfterRoundEnd(t, driver, operation)
 }
 
-func TestWaitForAGatewayThatStaysDownEndsWithinTheNextCheckIn(t *testing.T) {
-	driver, operation := loseUpload()
+func TestWaitForAGatewayThatKeepsTheUpdateEndsWithinTheNextCheckIn(t *testing.T) {
+	driver, operation, _ := holdUpload()
 	operation.request.GracePeriod = 2 * time.Minute
 	operation.request.CheckInTimeout = 3 * lostUploadGracePeriod
 	requireProofAfterRoundEnd(t, driver, operation)

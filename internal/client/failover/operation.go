@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -19,10 +20,22 @@ type Request struct {
 	Timeout time.Duration
 	// PhaseEnd, if not zero, is when the request would be late.
 	PhaseEnd time.Time
-	// GracePeriod, MaxOverloadPause and CheckInTimeout are those of the round, for an upload.
-	GracePeriod, MaxOverloadPause, CheckInTimeout time.Duration
+	// GracePeriod and CheckInTimeout are those of the round, for an upload. DeliveryTime is the hospital's time for
+	// batches (membership.DrainBounds), and MaxHoldTime its whole bound with the pause of an overload.
+	GracePeriod, CheckInTimeout, DeliveryTime, MaxHoldTime time.Duration
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
+}
+
+// SetUploadTimes completes the request of an upload by a workstation of hospital, which opening must list.
+func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital string) {
+	settings := &opening.Settings
+	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetUpdateLength())
+	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
+	request.GracePeriod = time.Duration(settings.GracePeriod)
+	request.CheckInTimeout = time.Duration(settings.CheckInTimeout)
+	request.DeliveryTime = bounds.GetDeliveryTime(own)
+	request.MaxHoldTime = bounds.GetUploadBound(own) + settings.GetMaxOverloadPause()
 }
 
 // Operation is one request, across all its attempts.
@@ -42,7 +55,9 @@ type Operation struct {
 	refusedAt        time.Time
 	isProofRequested bool
 	hasAttempted     bool
-	// hasDiscardedRefusals is set once the operation has waited a grace period for an own gateway that lost the update.
+	// isPunctual marks an upload that began before PhaseEnd, or that a gateway has accepted.
+	isPunctual, hasProvisionalRefusal bool
+	// hasDiscardedRefusals is set once the operation has asked again after refusals as late.
 	hasDiscardedRefusals bool
 	// isInOutage is set from the time that a selection finds no gateway until a remote one is ready again.
 	isInOutage    bool
@@ -99,6 +114,8 @@ func (operation *Operation) Close() {
 func (operation *Operation) Advance(now time.Time) Output {
 	output := Output{Withdrawn: operation.withdrawn}
 	operation.withdrawn = nil
+	operation.isPunctual = operation.isPunctual ||
+		operation.request.DeliveryTime > 0 && now.Before(operation.request.PhaseEnd)
 	for _, attempt := range operation.attempts {
 		attempt.applyRules(now, &output)
 	}

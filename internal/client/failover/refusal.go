@@ -31,11 +31,11 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 		attempt.promisedAt = time.Time{}
 		return ProofAwaited
 	}
-	if attempt.isRefusalProvisional(refusal) {
+	if attempt.IsAtOwnGateway() && attempt.isRefusalProvisional(refusal) {
 		return ProofSkipped // The wait for a proof would delay the repeated upload.
 	}
 	// One proof of the end of a phase saves asking f others. Only one is requested, so f liars cost one timeout.
-	// A repeated question must reach an honest validator's proof, because only that ends the wait for a lost upload.
+	// A repeated question must reach an honest validator's proof, because only that ends the wait for a faulty one.
 	if refusal.Code == protocol.RefusalInvalid || operation.isProofRequested && !operation.hasDiscardedRefusals {
 		return ProofSkipped
 	}
@@ -47,7 +47,7 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusal) {
 	operation := attempt.operation
 	topology := operation.machine.config.GetTopology()
-	operation.getCandidate(attempt.Gateway).mayAcceptRepetition = attempt.isRefusalProvisional(refusal)
+	operation.hasProvisionalRefusal = operation.hasProvisionalRefusal || attempt.isRefusalProvisional(refusal)
 	attempt.Finish(now, VerdictFailed)
 	if topology.isValidator(attempt.Gateway) && !operation.hasRefused[attempt.Gateway.Key] {
 		operation.refusals = append(operation.refusals, refusal)
@@ -59,40 +59,29 @@ func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusa
 	}
 }
 
-// reportAgreedRefusal waits for a gateway that got the update in time. It has the grace period to credit it, although
-// all others already refuse it as late. An own gateway that has lost the update accepts it again after a restart.
+// reportAgreedRefusal waits for a gateway that got the update in time. It may take until its bound to credit it,
+// although all others already refuse it as late.
 func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool { return !open.promisedAt.IsZero() })
-	topology := operation.machine.config.GetTopology()
-	isRepeatable := operation.agreedRefusal.Code == protocol.RefusalLate &&
-		slices.ContainsFunc(topology.LocalGateways, func(gateway Gateway) bool {
-			return operation.getCandidate(gateway).hasLostUpload && !operation.hasRefused[gateway.Key]
-		})
+	isAwaited := operation.agreedRefusal.Code == protocol.RefusalLate && operation.isPunctual &&
+		operation.isInProgress(nil)
 	timeout := operation.request.GracePeriod
-	if checkInTimeout := operation.request.CheckInTimeout; isRepeatable && checkInTimeout > 0 {
+	if checkInTimeout := operation.request.CheckInTimeout; isAwaited && checkInTimeout > 0 {
 		// The workstation must learn of the end of the round while the next check-in is still open.
 		timeout = min(timeout, checkInTimeout/3)
 	}
-	isOwnGatewayWorking := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
-		return open.isHeldByOwnGateway() && open.silentSince.IsZero()
-	})
-	if isOwnGatewayWorking && operation.agreedRefusal.Code == protocol.RefusalLate {
-		timeout += operation.request.MaxOverloadPause
-	}
 	isExpired := output.hasPassed(now, operation.refusedAt.Add(timeout))
 	switch {
-	case isRepeatable && isExpired:
+	case isAwaited && isExpired:
 		operation.discardRefusals()
 		output.wakeBy(now)
-	case isRepeatable:
-		operation.startReadyAttempts(now, operation.updateLocalCandidates(now, topology, output), output)
-	case !isHeld || isExpired:
+	case !isAwaited && (!isHeld || isExpired):
 		output.Refusal = operation.agreedRefusal
 	}
 }
 
 // discardRefusals asks the other hospitals again, which now prove the end of the round if it is over.
-// Their refusals show only that the deadline has passed, and without a quorum the grace period does not run.
+// Their refusals show only that the deadline has passed.
 func (operation *Operation) discardRefusals() {
 	for gateway, listed := range operation.candidates {
 		if listed.hasFailed() && !operation.machine.isOwn(gateway) {

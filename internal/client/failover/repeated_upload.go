@@ -6,56 +6,45 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// IsRepeatedUpload reports whether the attempt is at an own gateway, and one of those has failed or is silent after
-// the last byte of the update. A standby accepts such an upload after the deadline.
+// IsRepeatedUpload reports whether the gateway should take the upload also after the deadline. That holds for a
+// punctual one, unless another gateway is still working on it, whose batch would share the hospital's link.
 func (attempt *Attempt) IsRepeatedUpload() bool {
-	return attempt.IsAtOwnGateway() && attempt.operation.isUploadLost(attempt)
+	return attempt.operation.isPunctual && !attempt.operation.isInProgress(attempt)
 }
 
-// isUploadLost reports whether an own gateway has failed or is silent with the update. It ignores the attempt excluded.
-func (operation *Operation) isUploadLost(excluded *Attempt) bool {
-	for gateway, listed := range operation.candidates {
-		if listed.hasLostUpload && !operation.hasRefused[gateway.Key] {
-			return true
-		}
-	}
+// isInProgress reports whether a gateway with heartbeats has accepted the request or has kept it for long. It ignores
+// the attempt excluded.
+func (operation *Operation) isInProgress(excluded *Attempt) bool {
 	return slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
-		return open != excluded && open.isHeldByOwnGateway() && !open.silentSince.IsZero() && !open.mayBePaused()
+		return open != excluded && (open.isAccepted || open.isStalled) &&
+			(open.silentSince.IsZero() || open.mayBePaused())
 	})
-}
-
-func (attempt *Attempt) isHeldByOwnGateway() bool {
-	return attempt.IsAtOwnGateway() && !attempt.promisedAt.IsZero()
 }
 
 // mayBePaused reports whether an own gateway holds the update, and has only missed a heartbeat after the end of the
 // phase. The repeated upload then waits for the silence timeout: if the gateway resumed, its batch and the standby's
-// would share one link, which may carry only one within the grace period.
+// would share one link.
 func (attempt *Attempt) mayBePaused() bool {
-	return attempt.isOnlyLate && attempt.isHeldByOwnGateway() &&
+	return attempt.isOnlyLate && attempt.IsAtOwnGateway() && !attempt.promisedAt.IsZero() &&
 		!attempt.silentSince.Before(attempt.operation.request.PhaseEnd)
 }
 
-// isRefusalProvisional reports whether refusal is a light gateway's late for an upload that was not repeated, although
-// the other own gateway has received the update. If that one fails, a standby accepts the update after all.
+// isRefusalProvisional reports whether refusal is a late for a punctual upload that was not sent as repeated. The
+// gateway takes it after all if the one that is working on it fails.
 func (attempt *Attempt) isRefusalProvisional(refusal protocol.Refusal) bool {
-	operation := attempt.operation
-	if refusal.Code != protocol.RefusalLate || !attempt.IsAtOwnGateway() || attempt.isStartedAsRepeated ||
-		operation.machine.config.GetTopology().isValidator(attempt.Gateway) {
-		return false
-	}
-	return operation.isUploadLost(attempt) || slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
-		return open != attempt && open.isHeldByOwnGateway()
-	})
+	return refusal.Code == protocol.RefusalLate && attempt.operation.isPunctual && !attempt.isStartedAsRepeated
 }
 
 // discardProvisionalRefusals lets the selection return to their gateways once the upload counts as repeated.
 func (operation *Operation) discardProvisionalRefusals() {
-	for _, gateway := range operation.machine.config.GetTopology().LocalGateways {
-		listed := operation.candidates[gateway]
-		if listed != nil && listed.mayAcceptRepetition && listed.hasFailed() && operation.isUploadLost(nil) {
-			*listed = candidate{gateway: gateway, isLocal: true, hasWithdrawnAttempt: listed.hasWithdrawnAttempt}
-			delete(operation.hasRefused, gateway.Key)
+	if !operation.hasProvisionalRefusal || operation.isInProgress(nil) {
+		return
+	}
+	operation.hasProvisionalRefusal = false
+	for gateway, listed := range operation.candidates {
+		if operation.hasRefused[gateway.Key] && listed.hasFailed() {
+			listed.state = candidateUnknown
 		}
 	}
+	operation.discardRefusals()
 }

@@ -8,48 +8,61 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-func TestUploadIsRepeatedOnlyAfterAnOwnGatewayFailsWithTheUpdate(t *testing.T) {
+func TestPunctualUploadIsRepeatedUnlessAGatewayWorksOnIt(t *testing.T) {
 	failAttempt := func(attempt *Attempt) { attempt.Finish(startTime, VerdictFailed) }
 	silenceAttempt := func(attempt *Attempt) { attempt.RecordSilence(startTime, true) }
-	refuseAttempt := func(attempt *Attempt) {
-		attempt.FinishWithRefusal(startTime, protocol.Refusal{Code: protocol.RefusalLate})
-	}
 	for name, test := range map[string]struct {
-		isUploaded bool
-		applyFault func(*Attempt)
-		expected   bool
+		isInTime, isAccepted bool
+		applyFault           func(*Attempt)
+		expected             bool
 	}{
-		"crash":                     {true, failAttempt, true},
-		"silence":                   {true, silenceAttempt, true},
-		"crash before the upload":   {false, failAttempt, false},
-		"silence before the upload": {false, silenceAttempt, false},
-		"refusal as late":           {true, refuseAttempt, false},
-		"no fault":                  {true, func(*Attempt) {}, false},
+		"crash":                        {true, true, failAttempt, true},
+		"silence":                      {true, true, silenceAttempt, true},
+		"crash before the upload":      {true, false, failAttempt, true},
+		"silence before the upload":    {true, false, silenceAttempt, true},
+		"no fault":                     {true, true, func(*Attempt) {}, false},
+		"late start":                   {false, false, failAttempt, false},
+		"late start that was accepted": {false, true, failAttempt, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			upload := newScriptedDriver(4, standby).startUpload()
-			if test.isUploaded {
-				upload.attempts[0].RecordUploadEnd(startTime, time.Second)
+			driver := newScriptedDriver(4, standby)
+			request := Request{Round: 1, Timeout: time.Hour, DeliveryTime: time.Second, PhaseEnd: startTime}
+			if test.isInTime {
+				request.PhaseEnd = startTime.Add(time.Millisecond)
 			}
-			test.applyFault(upload.attempts[0])
-			if actual := upload.operation.StartAttempt(startTime, standby).IsRepeatedUpload(); actual != test.expected {
-				t.Errorf("IsRepeatedUpload at the standby is %t, expected %t", actual, test.expected)
+			operation := driver.machine.StartOperation(request)
+			first := operation.Advance(startTime).Attempts[0]
+			if test.isAccepted {
+				first.RecordUploadStart(startTime)
 			}
-			if upload.operation.StartAttempt(startTime, upload.order[2]).IsRepeatedUpload() {
-				t.Error("IsRepeatedUpload at another hospital is true, expected false")
+			test.applyFault(first)
+			for _, gateway := range driver.order[1:3] {
+				if actual := operation.StartAttempt(startTime, gateway).IsRepeatedUpload(); actual != test.expected {
+					t.Errorf("IsRepeatedUpload at %s is %t, expected %t", gateway.Hospital, actual, test.expected)
+				}
 			}
 		})
 	}
+}
+
+func TestOwnGatewayGetsTheTimeOfItsBatches(t *testing.T) {
+	upload := startPunctualUpload()
+	upload.operation.request.DeliveryTime = time.Minute
+	upload.attempts[0].RecordUploadEnd(startTime, time.Second)
+	upload.runFor(61 * time.Second)
+	upload.requireSteps(t, "0@0s 1@1m0s")
 }
 
 // startPunctualUpload ends an upload at the own validator at 0 s, which is 1 s before the end of the phase.
 func startPunctualUpload() *upload {
 	driver := newScriptedDriver(4, standby)
 	request := Request{
-		Round: 1, Timeout: 4 * time.Second, GracePeriod: 10 * time.Second, PhaseEnd: startTime.Add(time.Second),
+		Round: 1, Timeout: 4 * time.Second, GracePeriod: 10 * time.Second, MaxHoldTime: time.Hour,
+		PhaseEnd: startTime.Add(time.Second),
 	}
 	started := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
 	started.runFor(0)
+	started.attempts[0].RecordUploadStart(startTime)
 	started.attempts[0].RecordUploadEnd(startTime, time.Second)
 	return started
 }

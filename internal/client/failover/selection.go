@@ -46,10 +46,6 @@ type candidate struct {
 	isLocal             bool
 	hasWithdrawnAttempt bool
 	failedAttemptCount  int
-	// hasLostUpload is set once an attempt at an own gateway has failed after the last byte of the update.
-	hasLostUpload bool
-	// mayAcceptRepetition is set while the gateway's only refusal is one that isRefusalProvisional has accepted.
-	mayAcceptRepetition bool
 	// probedAt and probeDuration describe the latest probe.
 	probedAt      time.Time
 	probeDuration time.Duration

@@ -38,7 +38,7 @@ func TestShortPhaseCausesNoSecondUpload(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			driver := newScriptedDriver(4, standbys...)
 			request := Request{
-				Round: 1, Timeout: gracePeriod, GracePeriod: gracePeriod, PhaseEnd: startTime.Add(4 * time.Second),
+				Round: 1, Timeout: gracePeriod, MaxHoldTime: gracePeriod, PhaseEnd: startTime.Add(4 * time.Second),
 			}
 			upload := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
 			upload.runFor(0)

@@ -1,13 +1,16 @@
 // Package deadline decides when this validator ends a phase of a round.
 //
-// A validator signs its notice only after every certificate that it knew at its deadline is finalized. A quorum of
-// notices includes honest ones, so a leader cannot close a phase over a hospital that it censors.
+// A due phase ends once each gateway that could still earn a credit is drained, silent or past its bound (drain.go).
+// A validator signs its notice only after every certificate that it knew by then is finalized. A quorum of notices
+// includes honest ones, so a leader cannot close a phase over a hospital that it censors.
 package deadline
 
 import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
@@ -26,6 +29,8 @@ type Ledger interface {
 
 // Timer is the local deadline of one phase. After a restart, the peers' heartbeats restore it.
 type Timer struct {
+	// Self is this validator.
+	Self identity.GatewayIndex
 	// GetNormLevels, if not nil, returns protocol.Notice.NormLevels for the dropout notice.
 	GetNormLevels func() model.NormLevels
 	// WatchGroups is that of the custodian. The roster notice needs it.
@@ -58,14 +63,20 @@ type Timer struct {
 	hasRun     bool
 	// peerLead is how much earlier than deadline that of f+1 peers was at updatedAt.
 	peerLead time.Duration
-	// outageAt is the time of the last update at which the started timer lacked a quorum, or zero.
-	outageAt   time.Time
-	resumption Resumption
+	// wasInOutage and couldStart are the values of isInOutage and canStart at updatedAt.
+	wasInOutage, couldStart bool
+	resumption              Resumption
 	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
 	gracePause time.Duration
-	// overloadPause is the part of gracePause that local computation has caused.
-	overloadPause time.Duration
-	stall         ledgerStall
+	// overloadPause is the part of gracePause that local computation has caused, and overloadCredit what remains of
+	// its extension.
+	overloadPause, overloadCredit time.Duration
+	stall                         ledgerStall
+	bounds                        membership.DrainBounds
+	holds                         []identity.HospitalIndex
+	// remoteUploadCount and remoteSendTime are maxima over the hospitals that have no gateway after the deadline.
+	remoteUploadCount int
+	remoteSendTime    time.Duration
 	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
 	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
@@ -78,7 +89,8 @@ type Timer struct {
 func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.Table, state *round.State) *Timer {
 	return &Timer{
 		host: host, store: records, ledger: ledger, peers: table, state: state,
-		phase: state.Phase, createdAt: host.Now(), saveInterval: minSaveInterval,
+		phase: state.Phase, createdAt: host.Now(), updatedAt: host.Now(), saveInterval: minSaveInterval,
+		bounds:    state.GetDrainBounds(),
 		mustAbort: state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
 	}
 }
@@ -117,6 +129,13 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 // PhaseSubmit, that the roster is certified.
 func (timer *Timer) UpdateDeadline(canStart bool) {
 	now := timer.host.Now()
+	// A gateway that has lagged may have adopted the due time before it can serve the roster.
+	if state := timer.state; !timer.couldStart {
+		if stated, isFound := timer.peers.FindDeadline(state.Committee, state.Domain.Round, timer.phase); isFound {
+			timer.resumption.RecordStart(now, stated, time.Duration(state.Study.Settings.SubmitTimeout))
+		}
+	}
+	timer.couldStart = canStart
 	if timer.startedAt.IsZero() && canStart && !timer.IsDue() {
 		timer.startWithinTimeLimit(now)
 	}
@@ -126,9 +145,7 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	if !timer.startedAt.IsZero() {
 		timer.resumption.Update(now, timer.peers, !timer.peers.IsHeardByQuorum(timer.state.Committee))
 	}
-	if isInOutage && !timer.startedAt.IsZero() {
-		timer.outageAt = now
-	}
+	timer.excuseSilence(elapsed, isInOutage)
 	if timer.IsDue() {
 		timer.pauseGracePeriod(elapsed, isInOutage)
 		timer.chargeTimeLimit(now)

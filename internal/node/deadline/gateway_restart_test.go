@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -87,28 +86,20 @@ func TestGatewayThatCrashesBeforeTheUploadsIsNotAwaited(t *testing.T) {
 }
 
 func TestUploadIsRepeatedAtAGatewayThatRestartsLate(t *testing.T) {
-	const issue = "a crash around the deadline costs the round at a gateway without a standby"
 	for name, index := range map[string]int{"validator": 2, "member": outageValidatorCount} {
-		for _, times := range []struct{ crashOffset, downtime time.Duration }{
-			{250 * time.Millisecond, 9 * time.Second},
-		} {
-			t.Run(fmt.Sprint(name, times), func(t *testing.T) {
-				t.Parallel()
-				cluster := newOutageCluster(t)
-				punctual := cluster.active[index]
-				cluster.crashGateway(punctual, times.crashOffset)
-				cluster.RunFor(times.downtime)
-				punctual.Home.Start()
-				cluster.RunFor(2 * time.Second)
-				punctual.StartUpload(punctual.Home)
-				cluster.WaitForResponses(punctual)
-				knownissue.ExpectFailure(t, issue, func() error {
-					if refusal := punctual.Response.Refusal; refusal != nil {
-						return fmt.Errorf("the refusal is %s, expected a receipt", refusal.Code)
-					}
-					return nil
-				})
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newOutageCluster(t)
+			punctual := cluster.active[index]
+			cluster.crashGateway(punctual, 250*time.Millisecond)
+			cluster.RunFor(9 * time.Second)
+			punctual.Home.Start()
+			cluster.RunFor(2 * time.Second)
+			punctual.StartUpload(punctual.Home)
+			cluster.WaitForResponses(punctual)
+			if refusal := punctual.Response.Refusal; refusal != nil {
+				t.Errorf("the refusal is %s, expected a receipt", refusal.Code)
+			}
+		})
 	}
 }

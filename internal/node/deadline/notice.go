@@ -1,18 +1,17 @@
 package deadline
 
 import (
-	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// UpdateNotice submits the notice once the deadline has passed, no gateway has work in progress or the grace period
-// is over, and the certificates known at that moment are finalized. isBusy describes the local gateway.
-func (timer *Timer) UpdateNotice(isBusy bool) {
+// UpdateNotice submits the notice once the deadline has passed, no gateway is awaited, and the certificates known at
+// that moment are finalized. own is the status of this validator.
+func (timer *Timer) UpdateNotice(own peers.Status) {
+	timer.holds = timer.holds[:0]
 	certificateKind, noticeKind := protocol.PayloadCheckIns, protocol.PayloadRosterNotice
 	if timer.phase == protocol.PhaseSubmit {
 		certificateKind, noticeKind = protocol.PayloadBatch, protocol.PayloadDropoutNotice
@@ -30,12 +29,13 @@ func (timer *Timer) UpdateNotice(isBusy bool) {
 		timer.submitEarlyNotice()
 		return
 	}
-	if state := timer.state; !state.IsNobodyMissing() {
+	if !timer.state.IsNobodyMissing() {
+		isWaiting := timer.updateGracePeriod(own)
+		if isWaiting {
+			timer.isCertificatePending = nil // A gateway may withdraw its statement until the notice is signed.
+			return
+		}
 		if timer.isCertificatePending == nil {
-			isWaiting := timer.updateGracePeriod(isBusy)
-			if isWaiting {
-				return
-			}
 			timer.isCertificatePending = timer.ledger.WatchPending(certificateKind)
 		}
 		if timer.isCertificatePending() {
@@ -53,112 +53,16 @@ func (timer *Timer) isAbortDeferred() bool {
 		timer.host.Now().Sub(timer.createdAt) < time.Duration(max(settings.RoundPeriod, settings.CheckInTimeout))
 }
 
-// updateGracePeriod reports whether the notice still waits for work in progress.
-func (timer *Timer) updateGracePeriod(isBusy bool) (isWaiting bool) {
-	state := timer.state
-	gracePeriod := time.Duration(state.Study.Settings.GracePeriod)
-	if timer.phase == protocol.PhaseSubmit {
-		gracePeriod = state.Study.Settings.GetUploadGracePeriod(state.Layout.ParameterCount)
-		gracePeriod += timer.getGraceExtension()
-	}
+// updateGracePeriod reports whether the notice still waits for a gateway.
+func (timer *Timer) updateGracePeriod(own peers.Status) (isWaiting bool) {
 	usedGrace := timer.getUsedGrace(timer.host.Now())
-	if timer.phase == protocol.PhaseCheckIn && timer.isGroupPending == nil && usedGrace >= gracePeriod/2 {
+	if timer.phase == protocol.PhaseCheckIn && timer.isGroupPending == nil &&
+		usedGrace >= time.Duration(timer.state.Study.Settings.GracePeriod)/2 {
 		timer.isGroupPending = timer.WatchGroups()
 	}
-	isBusy = isBusy || !timer.peers.HasRecentQuorum(state.Committee) || timer.isPhaseOpenElsewhere(gracePeriod) ||
-		timer.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, timer.phase) ||
-		timer.awaitsFirstHeartbeat() || timer.awaitsRestartingGateway() || timer.awaitsFailoverToStandby()
-	// An outage that began late in the grace period has not paused it yet, but shows as a missing heartbeat.
-	isOver := usedGrace >= gracePeriod && timer.peers.HasQuorumWithin(state.Committee, 3*peers.BusyInterval/2)
-	return isBusy && !isOver
-}
-
-// isPhaseOpenElsewhere reports whether another gateway has yet to state that it is due and has no work. The heartbeat
-// that announces a punctual request may still be in transit. A disconnected gateway counts only for gracePeriod after
-// an outage, because the links of a quorum may return before its own.
-func (timer *Timer) isPhaseOpenElsewhere(gracePeriod time.Duration) bool {
-	state := timer.state
-	now := timer.host.Now()
-	followsOutage := now.Sub(timer.outageAt) < gracePeriod
-	for _, key := range state.ListGatewayKeys() {
-		status := timer.peers.GetStatus(key)
-		isInPhase := status.Round == state.Domain.Round && status.Phase == timer.phase
-		// A restarted light gateway states no round until it has verified the opening.
-		isStarting := followsOutage && status.Round == 0 && timer.peers.IsConnectedAt(key, now) &&
-			state.Committee.FindIndex(key) < 0
-		if !isInPhase && !isStarting || !followsOutage && !timer.peers.IsConnectedAt(key, now) {
-			continue
-		}
-		gateway, _ := state.FindGateway(key)
-		if status.IsBusy || !status.IsDue && state.CountMissing(gateway.GetHospital()) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// awaitsRestartingGateway reports whether a gateway with a missing workstation was connected when the uploads began,
-// or later, and has not stated that it is done. It may have crashed with punctual updates, which its workstations
-// repeat after its restart.
-func (timer *Timer) awaitsRestartingGateway() bool {
-	state := timer.state
-	return timer.phase == protocol.PhaseSubmit &&
-		slices.ContainsFunc(state.ListGatewayKeys(), func(key identity.PublicKey) bool {
-			status := timer.peers.GetStatus(key)
-			isInRound := status.Round == state.Domain.Round
-			// A restarted light gateway states no round until it has verified the opening, and then check-in until it
-			// has the round's events.
-			isStarting := status.Round == 0 && state.Committee.FindIndex(key) < 0 ||
-				isInRound && status.Phase == protocol.PhaseCheckIn
-			isOpen := isInRound && status.Phase == timer.phase && (status.IsBusy || !status.IsDue)
-			// dueAt precedes createdAt if this validator has restarted in the grace period.
-			wasConnected := timer.peers.IsConnectedAt(key, timer.createdAt) ||
-				timer.peers.IsConnectedAt(key, timer.dueAt)
-			if !isStarting && !isOpen || !wasConnected {
-				return false
-			}
-			gateway, _ := state.FindGateway(key)
-			return state.CountMissing(gateway.GetHospital()) > 0
-		})
-}
-
-// awaitsFailoverToStandby reports whether a hospital with a missing workstation has a connected standby, and its first
-// gateway was connected when the uploads began, or later, and has not stated that it is done. A workstation learns of a
-// lost link only during its upload, and up to 7.5 s after the loss, so it may reach the standby after the deadline.
-func (timer *Timer) awaitsFailoverToStandby() bool {
-	state := timer.state
-	return timer.phase == protocol.PhaseSubmit &&
-		slices.ContainsFunc(state.ListGatewayKeys(), func(key identity.PublicKey) bool {
-			// The last heartbeat may precede this round. A gateway that is further behind has taken no upload.
-			status := timer.peers.GetStatus(key)
-			if status.Round+1 < state.Domain.Round || !timer.peers.IsConnectedAt(key, timer.createdAt) {
-				return false
-			}
-			isInPhase := status.Round == state.Domain.Round && status.Phase == timer.phase
-			isDone := isInPhase && status.IsDue && !status.IsBusy
-			gateway, _ := state.FindGateway(key)
-			hospital := gateway.GetHospital()
-			return !isDone && !gateway.IsStandby() && state.CountMissing(hospital) > 0 &&
-				timer.peers.IsConnected(state.GetGatewayKey(hospital.GetStandby()))
-		})
-}
-
-// awaitsFirstHeartbeat reports, within reconnectionTime of createdAt, whether this process has no status of a gateway
-// with a missing workstation. A restarted validator may hear a quorum before that gateway announces its work.
-func (timer *Timer) awaitsFirstHeartbeat() bool {
-	state := timer.state
-	now := timer.host.Now()
-	if now.Sub(timer.createdAt) >= timer.peers.ScaleTimeout(reconnectionTime) {
-		return false
-	}
-	for _, key := range state.ListGatewayKeys() {
-		gateway, _ := state.FindGateway(key)
-		hasStatus := timer.peers.GetStatus(key).Round != 0 || timer.peers.IsConnectedAt(key, now)
-		if !hasStatus && state.CountMissing(gateway.GetHospital()) > 0 {
-			return true
-		}
-	}
-	return false
+	timer.updateHolds(own)
+	// An outage that has just begun has not paused the timeouts yet, but shows as a missing heartbeat.
+	return len(timer.holds) > 0 || !timer.peers.HasQuorumWithin(timer.state.Committee, 3*peers.BusyInterval/2)
 }
 
 // pauseGracePeriod stops the grace period without a quorum, because no batch can be certified then, and a gateway

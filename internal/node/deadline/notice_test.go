@@ -103,8 +103,8 @@ func TestRepeatedInvalidPayloadsDoNotBlockANotice(t *testing.T) {
 			}
 			cluster.CheckIn(cluster.Workstations[1:]...)
 			cluster.Intercept = nil
-			cluster.Validators[5].Stop()
-			cluster.Validators[6].Stop()
+			cluster.Validators[5].StopAsDrained(1, protocol.PhaseCheckIn)
+			cluster.Validators[6].StopAsDrained(1, protocol.PhaseCheckIn)
 			cluster.RunFor(nodetest.PhaseTimeout - 200*time.Millisecond)
 			for step := 0; cluster.Validators[0].Node.GetStatus().Phase == protocol.PhaseCheckIn; step++ {
 				if elapsed := time.Duration(step) * sendInterval; elapsed > 2*time.Second {

@@ -6,34 +6,36 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// maxShardWorkTime exceeds the time in which an idle validator verifies and syncs a shard, so that a faulty gateway
-// cannot pause the grace period with a sequence of shards.
-const maxShardWorkTime = time.Second
+// computeMaxShardWorkTime exceeds the time in which an idle validator verifies and syncs a shard, so that a faulty
+// gateway cannot pause the grace period with a sequence of shards.
+func (timer *Timer) computeMaxShardWorkTime() time.Duration {
+	const timePerElement = 80 * time.Nanosecond // That is 50 MB/s, the rate of a slow disk.
+	return timer.peers.ScaleTimeout(time.Second + time.Duration(timer.state.Layout.GetShardLength())*timePerElement)
+}
 
 // updateOverload reports whether local computation has paused the grace period of the uploads for the last elapsed.
 // Notices need a quorum, so the phase stays open only while more than n−q validators are overloaded or withhold theirs.
-func (timer *Timer) updateOverload(elapsed time.Duration) (isOverloaded bool) {
+func (timer *Timer) updateOverload(elapsed time.Duration) (isPaused bool) {
+	// After an overload, the pause goes on for extensionFactor times as long, for the hospitals that are slower still.
+	const extensionFactor = 3
 	state := timer.state
 	settings := &state.Study.Settings
 	if timer.phase != protocol.PhaseSubmit || timer.overloadPause >= settings.GetMaxOverloadPause() {
 		return false
 	}
 	now := timer.updatedAt
-	// The second half is for the transfer of the last batch, and for the hospitals that are slower than a quorum.
-	isInSecondHalf := timer.getUsedGrace(now) >= settings.GetUploadGracePeriod(state.Layout.ParameterCount)/2
-	isOverloaded = isInSecondHalf && timer.IsGatewayComputing() && timer.isWorkWidespread() ||
-		timer.IsVerifyingShardSince(now.Add(-timer.peers.ScaleTimeout(maxShardWorkTime)))
-	if isOverloaded {
-		timer.overloadPause += elapsed
+	isLate := timer.getUsedGrace(now) >= time.Duration(settings.GracePeriod)/2+state.GetEvidenceTime()
+	switch {
+	case isLate && timer.IsGatewayComputing() && timer.isWorkWidespread(),
+		timer.IsVerifyingShardSince(now.Add(-timer.computeMaxShardWorkTime())):
+		timer.overloadCredit += extensionFactor * elapsed
+	case timer.overloadCredit > 0:
+		timer.overloadCredit -= elapsed
+	default:
+		return false
 	}
-	return isOverloaded
-}
-
-// getGraceExtension returns the time that an overloaded validator adds for the hospitals that are slower still.
-func (timer *Timer) getGraceExtension() time.Duration {
-	const pauseFactor = 3
-	remaining := timer.state.Study.Settings.GetMaxOverloadPause() - timer.overloadPause
-	return max(0, min(pauseFactor*timer.overloadPause, remaining))
+	timer.overloadPause += elapsed
+	return true
 }
 
 // isWorkWidespread reports whether more than n−q other validators announce work. Otherwise the slow workstations of one

@@ -30,6 +30,17 @@ func (timer *Timer) isInOutage(elapsed time.Duration) bool {
 		!timer.peers.IsHeardByQuorum(committee)
 }
 
+// excuseSilence keeps an outage from counting as the silence of the gateways, whose links may return after a quorum's.
+func (timer *Timer) excuseSilence(elapsed time.Duration, isInOutage bool) {
+	if isInOutage && !timer.wasInOutage && !timer.peers.HasRecentQuorum(timer.state.Committee) {
+		elapsed += timer.peers.ScaleTimeout(peers.OverdueTimeout) // The outage began at the last heartbeats.
+	}
+	if isInOutage {
+		timer.peers.ExcuseSilence(elapsed)
+	}
+	timer.wasInOutage = isInOutage
+}
+
 // pauseDeadline moves the window by the time in which there was no quorum, the process did not run or the ledger was
 // stalled. elapsed is the time since the last update.
 func (timer *Timer) pauseDeadline(now time.Time, elapsed time.Duration) {

@@ -32,7 +32,7 @@ func TestQuotasGivenToOneValidatorDelayItsNoticeByOneTimeoutEach(t *testing.T) {
 			cluster.Intercept = nil
 			cluster.RunFor(nodetest.PhaseTimeout - 200*time.Millisecond)
 			for _, faulty := range cluster.Validators[hospitalCount-faultyCount:] {
-				faulty.Stop()
+				faulty.StopAsDrained(1, protocol.PhaseCheckIn)
 				var payloads []protocol.Payload
 				for index := range mempool.QuotaPayloadCount - certificateCount {
 					body := wire.Encode(protocol.Notice{UnixMillis: int64(index)})

@@ -132,14 +132,14 @@ func repeatUploadSlowly(t *testing.T, chunkCount int, interval time.Duration) *p
 	return call(request)
 }
 
-func TestRepeatedUploadMayTakeTheRestOfTheGracePeriod(t *testing.T) {
+func TestRepeatedUploadMayTakeTheRestOfTheBound(t *testing.T) {
 	t.Parallel()
-	if response := repeatUploadSlowly(t, 12, 500*time.Millisecond); response.Proof == nil {
-		t.Errorf("the refusal of an upload of 6 s is %v, expected a receipt", response.Refusal)
+	if response := repeatUploadSlowly(t, 12, time.Second); response.Proof == nil {
+		t.Errorf("the refusal of an upload of 12 s is %v, expected a receipt", response.Refusal)
 	}
-	refusal := repeatUploadSlowly(t, 12, time.Second).Refusal
+	refusal := repeatUploadSlowly(t, 12, 2*time.Second).Refusal
 	if refusal == nil || refusal.Code != protocol.RefusalLate {
-		t.Errorf("the refusal of an upload of 12 s is %v, expected %s", refusal, protocol.RefusalLate)
+		t.Errorf("the refusal of an upload of 24 s is %v, expected %s", refusal, protocol.RefusalLate)
 	}
 }
 

@@ -10,11 +10,13 @@ import (
 const (
 	// After minDisconnectingSuspension, a workstation may have closed its connection, which withdraws its update.
 	minDisconnectingSuspension = 2 * time.Second
+	// maxStartLag exceeds the difference between the starts of a phase at gateways that follow the ledger.
+	maxStartLag = time.Second
 	// repeatedUploadTimeout is twice a workstation's longest backoff.
 	repeatedUploadTimeout = 4 * time.Second
 )
 
-// Resumption tracks whether a restart or a suspension of a gateway may have interrupted punctual uploads.
+// Resumption tracks whether a restart, a suspension or a lag of a gateway may have interrupted punctual uploads.
 type Resumption struct {
 	// resumedAt is the time of the restart, or the end of the last long suspension or of the outage after either.
 	resumedAt time.Time
@@ -23,6 +25,14 @@ type Resumption struct {
 
 // RecordRestart takes the time at which the restarted process resumes the phase.
 func (resumption *Resumption) RecordRestart(now time.Time) { resumption.resumedAt = now }
+
+// RecordStart takes the deadline that the validators state when this gateway begins a phase of timeout. If it has
+// lagged behind them, its workstations have only now got the roster.
+func (resumption *Resumption) RecordStart(now, deadline time.Time, timeout time.Duration) {
+	if deadline.Sub(now) < timeout-maxStartLag {
+		resumption.resumedAt = now
+	}
+}
 
 // Update runs several times a second. isInOutage holds while workstations do not retry here, for lack of a quorum.
 func (resumption *Resumption) Update(now time.Time, table *peers.Table, isInOutage bool) {
@@ -44,7 +54,7 @@ func (resumption *Resumption) IsRecent(now time.Time, table *peers.Table) bool {
 		resumption.isSuspended(now, table)
 }
 
-// AwaitsRepeatedUploads implements gateway.Timer. The grace period runs meanwhile, so the close bound is unchanged.
+// AwaitsRepeatedUploads implements gateway.Timer.
 func (timer *Timer) AwaitsRepeatedUploads() bool {
 	return timer.phase == protocol.PhaseSubmit && timer.resumption.IsRecent(timer.host.Now(), timer.peers)
 }

@@ -1,6 +1,7 @@
 package deadline_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -46,20 +47,22 @@ func TestUploadIsRepeatedAtTheStandbyAfterACrashAroundTheDeadline(t *testing.T) 
 	}
 }
 
-func TestOnlyAStandbyAcceptsALateUploadAndOnlyARepeatedOne(t *testing.T) {
+func TestEachGatewayTakesOneRepeatedUploadAfterTheDeadline(t *testing.T) {
 	t.Parallel()
 	cluster, punctual, standby := crashBesideStandby(t, 100*time.Millisecond)
-	for gateway, isRepeated := range map[*nodetest.Validator]bool{standby: false, cluster.Validators[0]: true} {
-		punctual.IsRepeated = isRepeated
-		punctual.StartUpload(gateway)
-		cluster.WaitForResponses(punctual)
-		if refusal := punctual.Response.Refusal; refusal == nil || refusal.Code != protocol.RefusalLate {
-			t.Errorf("isRepeated=%t: the refusal is %v, expected %s", isRepeated, refusal, protocol.RefusalLate)
+	for _, gateway := range []*nodetest.Validator{standby, cluster.Validators[0]} {
+		for index, expected := range []protocol.RefusalCode{protocol.RefusalLate, "", protocol.RefusalUnavailable} {
+			response := gateway.Call(punctual.Key, protocol.Request{
+				Operation: protocol.BeginUpload, Round: punctual.GetRound(), IsRepeated: index > 0,
+			})
+			if actual := cmp.Or(response.Refusal, &protocol.Refusal{}).Code; actual != expected {
+				t.Errorf("the refusal of request %d is %q, expected %q", index, actual, expected)
+			}
 		}
 	}
-	if status := cluster.Validators[0].Node.GetStatus(); status.Phase != protocol.PhaseSubmit {
-		t.Errorf("the phase is %v, expected refusals within the grace period", status.Phase)
-	}
+	punctual.IsRepeated = true
+	punctual.StartUpload(cluster.Validators[1])
+	cluster.RequireSuccess(punctual)
 }
 
 func TestStalledRepeatedUploadDoesNotHoldTheRoundPastTheGracePeriod(t *testing.T) {

@@ -35,8 +35,8 @@ func TestGracePeriodResumesWhenStarvedValidatorsRecover(t *testing.T) {
 	if status := cluster.Validators[2].Node.GetStatus(); status.Round != 1 || status.Phase != protocol.PhaseSubmit {
 		t.Fatalf("the ledger is in phase %v of round %d, expected the uploads of round 1", status.Phase, status.Round)
 	}
-	cluster.RunFor(time.Duration(settings.GracePeriod) + time.Second)
+	cluster.RunFor(cluster.GetUploadBound(outageValidatorCount) + time.Second)
 	if round := cluster.Validators[2].Node.GetStatus().Round; round != 2 {
-		t.Errorf("round=%d one grace period after the overload, expected 2", round)
+		t.Errorf("round=%d one bound after the overload, expected 2", round)
 	}
 }

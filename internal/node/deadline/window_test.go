@@ -32,7 +32,8 @@ func falsifyHeartbeats(cluster *nodetest.Cluster, alter func(*peers.Status)) {
 
 func TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod(t *testing.T) {
 	const submitTimeout, gracePeriod, restartInterval = 30 * time.Second, 20 * time.Second, 5 * time.Second
-	for isBusy, expected := range map[bool]time.Duration{false: submitTimeout, true: submitTimeout + gracePeriod} {
+	const bound = gracePeriod + 3*membership.MinBatchTime
+	for isBusy, expected := range map[bool]time.Duration{false: submitTimeout, true: submitTimeout + bound} {
 		t.Run(fmt.Sprint("isBusy=", isBusy), func(t *testing.T) {
 			cluster := startSubmitPhase(t, func(settings *membership.Settings) {
 				settings.SubmitTimeout = membership.Duration(submitTimeout)
@@ -41,7 +42,7 @@ func TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod(t *testing.T) {
 			start := cluster.GetTime()
 			cluster.Upload(cluster.Workstations[1:]...)
 			falsifyHeartbeats(cluster, func(status *peers.Status) {
-				*status = peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseSubmit, IsBusy: isBusy}
+				*status = peers.Status{Epoch: 1, Round: 1, Phase: protocol.PhaseSubmit, IsDue: !isBusy, IsBusy: isBusy}
 			})
 			for step := 0; cluster.GetTime().Sub(start) < 2*expected; step++ {
 				restartValidator(cluster, step%faultyIndex)

@@ -6,8 +6,7 @@ import (
 )
 
 // admit gives connection a new member in state for workstation. If it cannot, it refuses the request and returns nil.
-// isRepeated is that of protocol.Request. Only a standby honors it, so that a false claim cannot delay the last batch
-// of a hospital's first gateway.
+// isRepeated is that of protocol.Request.
 func (gateway *Gateway) admit(connection *Connection, workstation uint32, state memberState, isRepeated bool) *Member {
 	home := identity.HospitalIndex(gateway.Round.Directory.GetEligibleHospital(workstation))
 	member := &Member{
@@ -16,11 +15,13 @@ func (gateway *Gateway) admit(connection *Connection, workstation uint32, state 
 		home:        home,
 		hospital:    gateway.Index.GetBundleHospital(home),
 		requestedAt: gateway.Host.Now(),
-		isRepeated:  gateway.Timer.AwaitsRepeatedUploads() || isRepeated && gateway.Index.IsStandby(),
 	}
-	if refusal := gateway.findRefusal(member); refusal != nil {
+	if refusal := gateway.findRefusal(member, isRepeated); refusal != nil {
 		connection.respond(refusal)
 		return nil
+	}
+	if gateway.isUploadLate() {
+		gateway.members.hasLateUpload[workstation] = true
 	}
 	connection.attachMember(member)
 	gateway.members.addMember(member)
@@ -29,7 +30,8 @@ func (gateway *Gateway) admit(connection *Connection, workstation uint32, state 
 }
 
 // findRefusal returns why member cannot be admitted, or nil.
-func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
+func (gateway *Gateway) findRefusal(member *Member, isRepeated bool) *protocol.Response {
+	lateRefusal := gateway.members.findLateUploadRefusal(member.workstation, isRepeated)
 	isRemote := gateway.isRemote(member.hospital)
 	switch {
 	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
@@ -38,8 +40,10 @@ func (gateway *Gateway) findRefusal(member *Member) *protocol.Response {
 	case isRemote && !gateway.Round.Committee.HasValidator(member.home):
 		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
-	case gateway.isUploadLate() && !member.isRepeated && gateway.Phase == protocol.PhaseSubmit:
-		return gateway.refuseAsLate()
+	case lateRefusal != nil:
+		return lateRefusal
+	case isRemote && gateway.Round.Membership.Hospitals[gateway.Hospital].IsSuspended:
+		return refuseAsUnavailable("the gateway's hospital is suspended, so no phase waits for it")
 	case gateway.members.failureCounts[member.workstation] >= maxFailureCount:
 		return refuseAsUnavailable("workstation %d has failed verification %d times at this gateway",
 			member.workstation, maxFailureCount)

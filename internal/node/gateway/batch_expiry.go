@@ -17,11 +17,10 @@ func (batch *batch) computeExpiry() time.Time {
 	if !sealer.isDue() || batch.firstSignedAt.IsZero() {
 		return expiresAt
 	}
-	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the first half of the
-	// grace period: each gets half of what remains of it, and further countersignatures do not extend that.
-	attemptsEnd := sealer.getGraceStart().Add(sealer.getGracePeriod() / 2)
+	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the time until the
+	// last seal: each gets half of what remains of it, and further countersignatures do not extend that.
 	start := getLater(sealer.Timer.GetDueTime(), batch.firstSignedAt)
-	return getEarlier(expiresAt, start.Add(max(minTimeout, attemptsEnd.Sub(start)/2)))
+	return getEarlier(expiresAt, start.Add(max(minTimeout, sealer.computeLastSealTime().Sub(start)/2)))
 }
 
 // extendTimeout returns the end of timeout times the number of silent members for each one that has signed. When most
@@ -65,15 +64,13 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	if isOverloaded && !batch.firstSignedAt.IsZero() && 2*batch.countSilentMembers() > len(batch.members) {
 		return start.Add(timeout)
 	}
-	// A silent member may have crashed. While another draft may fit in the grace period, it keeps half of the spare
-	// time. Without an overload, a long responseTime may have been a pause that does not recur.
-	_, graceStart := sealer.Timer.GetWindow()
-	if sealer.isDue() && !isOverloaded {
+	// A silent member may have crashed. While another draft may fit in the bound, it keeps half of the spare time.
+	// Without an overload, a long responseTime may have been a pause that does not recur.
+	remaining := sealer.computeLastSealTime().Add(sealer.getGracePeriod() / 2).Sub(start)
+	if _, deadline := sealer.Timer.GetWindow(); sealer.isDue() && isOverloaded {
 		// An overload causes pauses itself, and another draft would prolong it, so those are no spare time.
-		graceStart = sealer.getGraceStart()
+		remaining -= sealer.getGraceStart().Sub(deadline)
 	}
-	batchTime := computeBatchTime(sealer.Round, sealer.Host.GetLinkRates().Send, sealer.Peers)
-	remaining := graceStart.Add(sealer.getUploadGracePeriod()).Sub(start) - batchTime
 	if remaining > responseTime {
 		timeout = min(timeout, (remaining-responseTime)/2)
 	} else if !isOverloaded {

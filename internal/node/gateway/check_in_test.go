@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
@@ -80,9 +81,9 @@ func TestFaultyGatewayCannotHoldCheckInOpenWithGroups(t *testing.T) {
 		status := validator.Node.GetStatus()
 		return status.Round > 1 || status.Phase != protocol.PhaseCheckIn
 	})
-	extension := cluster.GetTime().Sub(deadline) - getGracePeriod(cluster)
+	extension := cluster.GetTime().Sub(deadline) - getGracePeriod(cluster) - 3*membership.MinBatchTime
 	if extension < 0 || extension > verificationTime+time.Second {
-		t.Errorf("check-in ended %v after the grace period, expected 0 to about %v", extension, verificationTime)
+		t.Errorf("check-in ended %v after the bound, expected 0 to about %v", extension, verificationTime)
 	}
 }
 

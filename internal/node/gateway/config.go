@@ -63,8 +63,10 @@ type Timer interface {
 	GetWindow() (start, deadline time.Time)
 	// GetDueTime returns when the deadline passed, or zero.
 	GetDueTime() time.Time
-	// AwaitsRepeatedUploads reports that the process has just restarted or was suspended, so punctual workstations
-	// may have to upload again. They may do so after the deadline.
+	// GetBound returns for how long after that the validators wait for this gateway's batches.
+	GetBound() time.Duration
+	// AwaitsRepeatedUploads reports that the process has just restarted, lagged or was suspended, so punctual
+	// workstations may have to upload again. They may do so after the deadline.
 	AwaitsRepeatedUploads() bool
 }
 

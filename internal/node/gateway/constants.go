@@ -17,15 +17,8 @@ const (
 	// minSealInterval holds on fast links too, because each batch also costs every validator a sync and a certificate
 	// (journal/sealing-rule.md).
 	minSealInterval = 5250 * time.Millisecond
-	// maxCollectionDelay bounds the wait of a repeated upload for others after the deadline. It is short because the
-	// estimate of the link may be stale, and the batch then needs most of the grace period.
-	maxCollectionDelay = time.Second
-	// minSilentFailoverDelay is the time after the deadline from which a repeated upload may follow a silence timeout.
-	// That is 2 s by the workstation's deadline, which may be earlier than the gateway's.
-	minSilentFailoverDelay = 1500 * time.Millisecond
-	// receiptMargin is added to the time that the gateway states for a receipt. It covers a change of leader, and a
-	// link that is not measured yet or has just become slower.
-	receiptMargin = 30 * time.Second
+	// receiptMargin is added to the time that the gateway states for a receipt. It covers f changes of leader.
+	receiptMargin = 24 * time.Second
 
 	// maxFailureCount is how many groups or batches one workstation may invalidate in a phase before it is refused.
 	maxFailureCount = 3

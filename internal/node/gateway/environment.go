@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -12,6 +13,7 @@ import (
 // environment is what all parts of one Gateway share.
 type environment struct {
 	Config
+	bounds   membership.DrainBounds
 	isClosed bool
 }
 
@@ -28,15 +30,12 @@ func (environment *environment) getGraceStart() time.Time {
 }
 
 func (environment *environment) isUploadLate() bool {
-	return environment.isDue() && !environment.Timer.AwaitsRepeatedUploads()
+	return environment.Phase == protocol.PhaseSubmit && environment.isDue() &&
+		!environment.Timer.AwaitsRepeatedUploads()
 }
 
 func (environment *environment) getGracePeriod() time.Duration {
 	return time.Duration(environment.Round.Membership.Settings.GracePeriod)
-}
-
-func (environment *environment) getUploadGracePeriod() time.Duration {
-	return environment.Round.Membership.Settings.GetUploadGracePeriod(environment.Round.Layout.ParameterCount)
 }
 
 func (environment *environment) isRemote(hospital identity.HospitalIndex) bool {

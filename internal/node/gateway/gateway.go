@@ -3,7 +3,8 @@
 //
 // Groups and batches are bundles of members. Their states (states.go), admission, sealing, delivery and certification
 // are shared. check_in.go and group.go hold what is particular to check-ins, and upload*.go and batch*.go what is
-// particular to updates. config.go lists what the package needs from its process.
+// particular to updates. drain.go decides when a due phase is done. config.go lists what the package needs from its
+// process.
 //
 // Nothing here is trusted or stored: after a crash, workstations send their requests again.
 package gateway
@@ -35,10 +36,11 @@ type Gateway struct {
 
 // New returns the gateway of config.Phase.
 func New(config Config) *Gateway {
-	shared := &environment{Config: config}
+	shared := &environment{Config: config, bounds: config.Round.GetDrainBounds()}
 	members := &memberList{
 		environment: shared, byWorkstation: map[uint32][]*Member{}, failureCounts: map[uint32]int{},
-		histories: map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
+		hasLateUpload: map[uint32]bool{},
+		histories:     map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
 	bundles := &bundleList{environment: shared, remote: newRemoteFailures()}
 	slots := &slotCounter{
@@ -90,16 +92,6 @@ func (gateway *Gateway) Close() {
 	gateway.isClosed = true
 }
 
-// IsBusy reports whether the gateway holds a check-in or an update that it still expects to be finalized.
-func (gateway *Gateway) IsBusy() bool {
-	if gateway.Timer.AwaitsRepeatedUploads() && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
-		return true
-	}
-	return gateway.members.isAnyResponsive() || slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
-		return sealed.state != bundleBlocked && sealed.state != bundleCountersigning && gateway.hasPendingMember(sealed)
-	})
-}
-
 // Update advances all work after a change of the ledger's state or of the time.
 func (gateway *Gateway) Update() {
 	for _, member := range slices.Clone(gateway.members.admitted) {
@@ -108,9 +100,6 @@ func (gateway *Gateway) Update() {
 			member.connections = nil // The owner answers from the ledger's state.
 			gateway.members.dropMember(member,
 				refuseAsUnavailable("workstation %d is already finalized", member.workstation))
-		case gateway.isUploadLate() && !member.isRepeated &&
-			(member.state == memberQueued || member.state == memberUploading):
-			gateway.members.dropMember(member, gateway.refuseAsLate())
 		case member.state != memberSealed && gateway.slots.isExcluded(member):
 			gateway.members.dropMember(member, gateway.refuseAsExhausted())
 		}
@@ -129,5 +118,6 @@ func (gateway *Gateway) Update() {
 	gateway.members.selectDeferredUpdates()
 	gateway.storage.releaseUnusedStorage()
 	gateway.startQueuedUploads()
+	gateway.members.updateIdleTimes()
 	gateway.sealer.sealReadyMembers()
 }

@@ -20,8 +20,10 @@ type Member struct {
 	requestedAt, readyAt time.Time
 	// isRebuilding is set once another member has invalidated a bundle of this one.
 	isRebuilding bool
-	// isRepeated marks an upload that may replace a punctual one that was lost. It may end in the grace period.
-	isRepeated bool
+	// idleTime is for how long the gateway has waited for the workstation without progress, and wasIdle whether it did
+	// at the last update.
+	idleTime time.Duration
+	wasIdle  bool
 	// bundle is set in memberSealed, and refusal in memberDropped.
 	bundle  *bundle
 	refusal *protocol.Response

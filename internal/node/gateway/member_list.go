@@ -22,6 +22,11 @@ type memberList struct {
 	maxResponseTime time.Duration
 	// maxLateResponseTime counts only the time after the deadline. An earlier pause indicates no present overload.
 	maxLateResponseTime time.Duration
+	// hasLateUpload marks the workstations that have repeated an upload after the deadline.
+	hasLateUpload map[uint32]bool
+	// measuredAt and usedGrace are those of the last measureUnpausedTime.
+	measuredAt time.Time
+	usedGrace  time.Duration
 }
 
 func (list *memberList) addMember(member *Member) {

@@ -7,7 +7,7 @@ import (
 )
 
 // A slow workstation is removed from its draft, but its update stays at the gateway. A second upload
-// would add to an overload, and would be late after the deadline.
+// would add to an overload.
 
 // recordRequest notes that the member is sent a commitment, unless it still owes the answer to an earlier one.
 func (member *Member) recordRequest(now time.Time) {
@@ -26,6 +26,7 @@ func (list *memberList) recordResponse(member *Member) {
 		list.maxLateResponseTime = max(list.maxLateResponseTime, list.getLateWaitTime(member))
 	}
 	member.askedAt = time.Time{}
+	member.wasIdle = false
 }
 
 // getLateWaitTime returns for how long after the deadline member, which owes an answer, has done so.
@@ -56,18 +57,6 @@ func (list *memberList) resumeMembers() {
 			member.setState(memberDeferred)
 		}
 	}
-}
-
-// isAnyResponsive is false if each member has owed an answer for so long that the notices should not wait for it.
-func (list *memberList) isAnyResponsive() bool {
-	minAskedAt := list.Host.Now().Add(-max(list.getUploadGracePeriod(), responseTimeFactor*list.maxResponseTime))
-	if list.isDue() && list.maxResponseTime == 0 {
-		// Without any answer, the gateway cannot tell an overload from a hang.
-		minAskedAt = list.Timer.GetDueTime().Add(-list.getUploadGracePeriod())
-	}
-	return slices.ContainsFunc(list.admitted, func(member *Member) bool {
-		return member.askedAt.IsZero() || member.askedAt.After(minAskedAt)
-	})
 }
 
 // selectFewestFailures returns the members of ready, which is not empty, with the lowest lateFailureCount. After the

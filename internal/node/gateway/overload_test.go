@@ -1,13 +1,11 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -99,7 +97,6 @@ func TestPunctualUpdatesAreCreditedByGatewaysWithSlowWorkers(t *testing.T) {
 	cluster.Upload(cluster.Workstations...)
 }
 
-// The other validators cannot distinguish this gateway from a faulty one that announces work without end.
 func TestOnlyOverloadedHospitalIsCreditedAfterTheGracePeriod(t *testing.T) {
 	cluster := startSubmitPhase(t, 1)
 	slow := cluster.Workstations[0]
@@ -107,12 +104,9 @@ func TestOnlyOverloadedHospitalIsCreditedAfterTheGracePeriod(t *testing.T) {
 	runUntilLastUploadTime(cluster)
 	startSlowUpload(cluster, slow, getGracePeriod(cluster)+time.Second)
 	cluster.WaitForResponses(slow)
-	knownissue.ExpectFailure(t, "a single overloaded hospital gets only the grace period", func() error {
-		if slow.Response.Proof == nil {
-			return fmt.Errorf("the punctual update is refused: %w", slow.Response.Refusal)
-		}
-		return nil
-	})
+	if slow.Response.Proof == nil {
+		t.Errorf("the punctual update is refused: %v", slow.Response.Refusal)
+	}
 }
 
 // Faulty member i answers draft i and each later one just after its timeout, and so returns for another draft.
@@ -141,16 +135,16 @@ func TestOverloadPausesTheGracePeriodForABoundedTime(t *testing.T) {
 	}
 	member := cluster.Workstations[0]
 	member.StartUpload(member.Home)
-	requireRoundEndsWithin(t, cluster, 11*getGracePeriod(cluster)+2*time.Second)
+	requireRoundEndsWithin(t, cluster, cluster.GetUploadBound(0)+10*getGracePeriod(cluster)+2*time.Second)
 }
 
-func TestOneSlowHospitalDoesNotExtendTheGracePeriodOfABareQuorum(t *testing.T) {
+func TestOneSlowHospitalDoesNotExtendTheBoundOfABareQuorum(t *testing.T) {
 	cluster := startSubmitPhase(t, 2)
 	cluster.Validators[3].Stop()
 	runUntilLastUploadTime(cluster)
 	startSlowUpload(cluster, cluster.Workstations[0], -1)
 	startSlowUpload(cluster, cluster.Workstations[1], 6*time.Second)
-	requireRoundEndsWithin(t, cluster, getGracePeriod(cluster)+2*time.Second)
+	requireRoundEndsWithin(t, cluster, cluster.GetUploadBound(0))
 }
 
 func TestWorkstationThatHangsEarlyDoesNotHoldTheGracePeriod(t *testing.T) {
@@ -215,7 +209,7 @@ func TestAnswersToNoDraftDoNotExtendTheGracePeriod(t *testing.T) {
 		}
 		member.SendUpdate(member.Home, answer)
 	}
-	requireRoundEndsWithin(t, cluster, getGracePeriod(cluster)+2*time.Second)
+	requireRoundEndsWithin(t, cluster, getGracePeriod(cluster)+membership.MinBatchTime+time.Second)
 }
 
 func requireRoundEndsWithin(t *testing.T, cluster *nodetest.Cluster, timeout time.Duration) {

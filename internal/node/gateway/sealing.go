@@ -61,12 +61,8 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	if !isScheduled {
 		return false
 	}
-	if rule.isDue && sealer.needsSlotsForRepeatedUploads(hospital, rule, waiting) {
-		// Each batch takes half of the time that is left, so few are needed, and a slow upload delays none too long.
-		latest := sealer.getGraceStart().Add(sealer.getGracePeriod() - rule.batchTime)
-		sealTime = waiting.oldestReadyAt.Add(latest.Sub(waiting.oldestReadyAt) / 2)
-	} else if rule.isDue && sealer.isCollectingRepeatedUploads(ready, rule, waiting) {
-		sealTime = sealer.computeCollectionEnd(rule, waiting)
+	if rule.isDue && sealer.Phase == protocol.PhaseSubmit {
+		sealTime = sealer.computeDueSealTime(hospital, rule, waiting)
 	}
 	if now := sealer.Host.Now(); sealTime.After(now) {
 		sealer.RequestUpdate(sealTime.Sub(now))
@@ -78,21 +74,6 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	}
 	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
-}
-
-// needsSlotsForRepeatedUploads reports whether more updates may still arrive after the deadline than there are slots
-// left after the next batch.
-func (sealer *sealer) needsSlotsForRepeatedUploads(
-	hospital identity.HospitalIndex, rule sealingRule, waiting backlog,
-) bool {
-	if sealer.Phase != protocol.PhaseSubmit || sealer.isRemote(hospital) || waiting.readyCount >= rule.maxSize {
-		return false
-	}
-	expectedCount := waiting.arrivingCount
-	if sealer.Timer.AwaitsRepeatedUploads() {
-		expectedCount += waiting.missingCount
-	}
-	return expectedCount >= rule.freeSlotCount
 }
 
 // hasTimeForPartialBatch reports whether one more batch crosses the link before the cutoff, so that another can still
@@ -163,6 +144,8 @@ func (sealer *sealer) estimateReceiptDelay(hospital identity.HospitalIndex) time
 	rule := sealer.getSealingRule(hospital)
 	rule.freeSlotCount-- // Another batch may take a slot during this upload.
 	sealTime := getEarlier(deadline, getLater(now.Add(rule.interval), rule.computeAccrualTime(now)))
-	// The batch may follow another one on the link.
-	return max(0, sealTime.Sub(now)) + 2*rule.batchTime + sealer.TimeoutFactor.Scale(receiptMargin)
+	// The batch may follow another one on the link, which may not be measured yet or may just have become slower.
+	batchTime := max(rule.batchTime, sealer.bounds.GetBatchTime(&sealer.Round.Membership.Hospitals[sealer.Hospital]))
+	return max(0, sealTime.Sub(now)) + 2*(batchTime+sealer.Round.GetEvidenceTime()) +
+		sealer.TimeoutFactor.Scale(receiptMargin)
 }

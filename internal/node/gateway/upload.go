@@ -29,7 +29,8 @@ type Upload struct {
 	isRead  bool
 	refusal *protocol.Response
 
-	// startedAt, observedBytes and observedAt belong to the event loop.
+	// startedAt, stepEndBytes, observedBytes and observedAt belong to the event loop.
+	stepEndBytes  int64
 	startedAt     time.Time
 	observedBytes int64
 	observedAt    time.Time

@@ -56,8 +56,7 @@ func (gateway *Gateway) findRemoteUploadRefusal(home identity.HospitalIndex) *pr
 	// because a liar could fill the queue with them.
 	updateBytes := field.ElementSize * gateway.Round.Layout.ParameterCount
 	queueTime := gateway.Host.GetLinkRates().Receive.ComputeTime(unfinishedCount * updateBytes)
-	_, deadline := gateway.Timer.GetWindow()
-	if 2*queueTime > max(0, deadline.Sub(gateway.Host.Now())) {
+	if 2*queueTime > max(0, gateway.computeUploadEnd().Sub(gateway.Host.Now())) {
 		return refuseAsUnavailable("the hospital's earlier uploads need %v of the gateway's link", queueTime)
 	}
 	return nil
@@ -66,7 +65,7 @@ func (gateway *Gateway) findRemoteUploadRefusal(home identity.HospitalIndex) *pr
 // startQueuedUploads limits the uploads of each hospital separately.
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
-	_, deadline := gateway.Timer.GetWindow()
+	deadline := gateway.computeUploadEnd()
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, member := range slices.Clone(gateway.members.admitted) {
 		isRemote := gateway.isRemote(member.hospital)

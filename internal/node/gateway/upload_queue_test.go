@@ -17,8 +17,8 @@ func useLongPhase(settings *membership.Settings) {
 }
 
 func TestGatewayTakesOnlyTheRemoteUploadsThatItsLinkCanFinish(t *testing.T) {
-	// An update takes 1 s, and a remote hospital gets half of the 8 s that remain.
-	const workstationCount, expectedRefusalCount = 6, 2
+	// An update takes 1 s, and a remote hospital gets half of the 11 s from the deadline to the last seal.
+	const workstationCount, expectedRefusalCount = 8, 2
 	cluster := startSubmitPhase(t, workstationCount)
 	gateway := cluster.Validators[2]
 	gateway.LinkRates.Receive = field.ElementSize * nodetest.ParameterCount

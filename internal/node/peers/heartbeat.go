@@ -23,7 +23,8 @@ func (schedule *Schedule) Advance(now, deadline time.Time, status Status, factor
 		interval = factor.Scale(BusyInterval)
 	}
 	isUrgent := hasUrgentWork || status.IsDue && !sent.IsDue || sent.IsBusy && !status.IsBusy ||
-		status.HasExpired() != sent.HasExpired() || status.HasWaitingWorkstations != sent.HasWaitingWorkstations
+		status.HasExpired() != sent.HasExpired() || status.HasWaitingWorkstations != sent.HasWaitingWorkstations ||
+		sent.IsOutOfService && !status.IsOutOfService
 	if !isUrgent && now.Truncate(interval).Equal(schedule.sentAt.Truncate(interval)) {
 		return false
 	}

@@ -4,6 +4,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,8 +39,10 @@ type Status struct {
 	Phase  protocol.Phase
 	// IsDue states that the deadlines of a quorum for Phase have passed, or that nobody is missing.
 	IsDue bool
-	// IsBusy announces that the sender's gateway holds check-ins or updates that are not yet finalized.
+	// IsBusy announces that the sender's gateway has a live submission, or a group or batch that is not finalized.
 	IsBusy bool
+	// IsOutOfService states that the sender has not caught up, or that no quorum hears it. Notices treat it as silent.
+	IsOutOfService bool
 	// HasWaitingWorkstations announces that a workstation of the sender's hospital has recently found the sender not
 	// ready. It applies to the receiver's check-in phase, which the sender may not have reached yet.
 	HasWaitingWorkstations bool
@@ -57,6 +60,11 @@ func (status Status) AnnouncesWork(round uint64, phase protocol.Phase) bool {
 		phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations
 }
 
+// IsDrained reports whether the sender has nothing more to deliver in phase of round. It may withdraw that.
+func (status Status) IsDrained(round uint64, phase protocol.Phase) bool {
+	return status.Round == round && status.Phase == phase && status.IsDue && !status.IsBusy
+}
+
 // HasExpired reports whether the sender's own timer has ended.
 func (status Status) HasExpired() bool { return status.IsDue || status.Remaining < 0 }
 
@@ -65,6 +73,9 @@ type record struct {
 	receivedAt time.Time
 	// echoedAt is when the last heartbeat with Echo.IsHeard arrived.
 	echoedAt time.Time
+	// servedAt is when the last heartbeat without IsOutOfService arrived, and excusedTime that of the table then.
+	servedAt    time.Time
+	excusedTime time.Duration
 }
 
 // Table holds the latest status of each peer.
@@ -73,22 +84,48 @@ type Table struct {
 	self          identity.PublicKey
 	timeoutFactor host.TimeoutFactor
 	records       map[identity.PublicKey]record
+	createdAt     time.Time
+	// excusedTime is the sum of the arguments of ExcuseSilence.
+	excusedTime time.Duration
 }
 
 // NewTable returns an empty table for the validator with key self.
 func NewTable(host host.Host, self identity.PublicKey, timeoutFactor host.TimeoutFactor) *Table {
-	return &Table{host: host, self: self, timeoutFactor: timeoutFactor, records: map[identity.PublicKey]record{}}
+	return &Table{
+		host: host, self: self, timeoutFactor: timeoutFactor, records: map[identity.PublicKey]record{},
+		createdAt: host.Now(),
+	}
 }
 
 // Record stores a heartbeat from peer.
 func (table *Table) Record(peer identity.PublicKey, status Status) {
-	now, echoedAt := table.host.Now(), table.records[peer].echoedAt
+	now := table.host.Now()
+	updated := table.records[peer]
 	if status.Echo.IsHeard {
-		echoedAt = now
+		updated.echoedAt = now
+	}
+	if !status.IsOutOfService {
+		updated.servedAt = now
+		updated.excusedTime = table.excusedTime
 	}
 	// A peer greets before it has heard this process, and its reply to this process's greeting may arrive first.
-	status.Echo.IsHeard = now.Sub(echoedAt) < table.timeoutFactor.Scale(reorderWindow)
-	table.records[peer] = record{status: status, receivedAt: now, echoedAt: echoedAt}
+	status.Echo.IsHeard = now.Sub(updated.echoedAt) < table.timeoutFactor.Scale(reorderWindow)
+	updated.status = status
+	updated.receivedAt = now
+	table.records[peer] = updated
+}
+
+// ExcuseSilence excludes duration, in which this process may have missed any heartbeat, from the silence of all peers.
+func (table *Table) ExcuseSilence(duration time.Duration) { table.excusedTime += duration }
+
+// GetLastService returns when peer was last heard in service, or zero, and its silence since then or since the start
+// of this process.
+func (table *Table) GetLastService(peer identity.PublicKey, now time.Time) (servedAt time.Time, silence time.Duration) {
+	if peer == table.self {
+		return now, 0
+	}
+	last := table.records[peer]
+	return last.servedAt, now.Sub(cmp.Or(last.servedAt, table.createdAt)) - (table.excusedTime - last.excusedTime)
 }
 
 // Forget drops the status of peer.

@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
@@ -142,13 +143,14 @@ func (recorder *Recorder) RecordBlock() {
 }
 
 // RecordTimer notes the events of phase that are not on the ledger. dueAt is when its deadline passed, or zero.
-func (recorder *Recorder) RecordTimer(phase protocol.Phase, dueAt time.Time) {
+// holds lists the hospitals whose gateways the notice waits for.
+func (recorder *Recorder) RecordTimer(phase protocol.Phase, dueAt time.Time, holds []identity.HospitalIndex) {
 	record := recorder.getCurrentRecord()
 	setOnce(&record.CheckInDueAt, dueAt, phase == protocol.PhaseCheckIn)
 	setOnce(&record.SubmitDueAt, dueAt, phase == protocol.PhaseSubmit)
 	recorder.watchPendingPayloads()
-	if !dueAt.IsZero() {
-		recorder.watchBusyGateways()
+	for _, hospital := range holds {
+		recorder.phase.heldAt[hospital] = recorder.config.Host.Now()
 	}
 }
 

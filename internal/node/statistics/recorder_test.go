@@ -44,7 +44,7 @@ func TestSnapshotDiscardsWaitForLeaderOfEarlierCommittee(t *testing.T) {
 				Host:    clock, Peers: table, GetLedgerStatus: func() ledger.Status { return status },
 			})
 			recorder.OpenRound(earlier)
-			recorder.RecordTimer(protocol.PhaseCheckIn, time.Time{})
+			recorder.RecordTimer(protocol.PhaseCheckIn, time.Time{}, nil)
 			clock.now = clock.now.Add(time.Second)
 			recorder.OpenRound(later)
 			status = ledger.Status{}

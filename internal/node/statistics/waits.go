@@ -19,8 +19,10 @@ type phaseProgress struct {
 	phase protocol.Phase
 	// missingCounts holds the check-ins, updates or result votes that the ledger lacks.
 	missingCounts []int
-	// activeAt is when that count last fell, or when the hospital last announced work after the deadline.
+	// activeAt is when that count last fell.
 	activeAt []time.Time
+	// heldAt is when this validator's notice last waited for a gateway of the hospital.
+	heldAt []time.Time
 }
 
 // blockWait describes the payloads that wait for the next block. since is zero if none does.
@@ -32,7 +34,10 @@ type blockWait struct {
 
 func newPhaseProgress(state *round.State) *phaseProgress {
 	hospitalCount := len(state.Membership.Hospitals)
-	progress := &phaseProgress{state.Phase, make([]int, hospitalCount), make([]time.Time, hospitalCount)}
+	progress := &phaseProgress{
+		phase: state.Phase, missingCounts: make([]int, hospitalCount),
+		activeAt: make([]time.Time, hospitalCount), heldAt: make([]time.Time, hospitalCount),
+	}
 	progress.updateCounts(state, time.Time{})
 	return progress
 }
@@ -59,19 +64,6 @@ func (progress *phaseProgress) countMissing(state *round.State, hospital identit
 		return 1
 	}
 	return 0
-}
-
-// watchBusyGateways notes those for which the grace period runs, since their work may never reach the ledger.
-func (recorder *Recorder) watchBusyGateways() {
-	state := recorder.state
-	now := recorder.config.Host.Now()
-	for index, missingCount := range recorder.phase.missingCounts {
-		hospital := &state.Membership.Hospitals[index]
-		gateways := []identity.PublicKey{hospital.Key, hospital.Standby.Key}
-		if missingCount > 0 && recorder.config.Peers.IsAnyBusy(gateways, state.Domain.Round, state.Phase) {
-			recorder.phase.activeAt[index] = now
-		}
-	}
 }
 
 // watchPendingPayloads starts the wait for a block. No leader is to blame for the time without a quorum.
@@ -104,6 +96,7 @@ func (recorder *Recorder) recordWaits(ledgerStatus ledger.Status, now time.Time)
 	recorder.phase.updateCounts(state, now)
 	if state.Phase != recorder.phase.phase || state.Result != nil {
 		recorder.addPhaseWaits(now)
+		recorder.addHold()
 		recorder.phase = newPhaseProgress(state)
 	}
 }
@@ -141,6 +134,30 @@ func (recorder *Recorder) addPhaseWaits(now time.Time) {
 	if maxMissingCount := slices.Max(progress.missingCounts); maxMissingCount > 0 && !dueAt.IsZero() {
 		recorder.addWait(missingStep, slices.Index(progress.missingCounts, maxMissingCount), lastAt, dueAt)
 	}
+}
+
+// addHold names the hospital that held the phase longest after its deadline, and those that did half as long.
+func (recorder *Recorder) addHold() {
+	record, heldAt := recorder.getCurrentRecord(), recorder.phase.heldAt
+	wait, dueAt := protocol.Wait{Step: protocol.StepUploadHold}, record.SubmitDueAt
+	if recorder.phase.phase == protocol.PhaseCheckIn {
+		wait.Step, dueAt = protocol.StepCheckInHold, record.CheckInDueAt
+	}
+	lastAt := slices.MaxFunc(heldAt, time.Time.Compare)
+	if lastAt.IsZero() {
+		return
+	}
+	wait.Duration = recorder.outages.measureWait(dueAt, lastAt)
+	for index, endedAt := range heldAt {
+		switch name := recorder.state.Membership.Hospitals[index].Name; {
+		case endedAt.Equal(lastAt) && wait.Hospital == "":
+			wait.Hospital = name
+		case !endedAt.IsZero() && 2*recorder.outages.measureWait(dueAt, endedAt) >= wait.Duration &&
+			len(wait.OtherHospitals) < protocol.MaxOtherHospitalCount:
+			wait.OtherHospitals = append(wait.OtherHospitals, name)
+		}
+	}
+	recorder.setWait(wait)
 }
 
 // addWait attributes the time from start to end to a hospital, as far as this validator had a quorum.

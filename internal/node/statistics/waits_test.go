@@ -25,7 +25,8 @@ func newCluster(t *testing.T, adjustments ...func(*membership.Settings)) *nodete
 
 func delayDeliveries(cluster *nodetest.Cluster, kind wire.Kind, delay time.Duration) {
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		if envelope.From == slowHospital && envelope.Message.Kind == kind {
+		if envelope.From == slowHospital && (envelope.Message.Kind == kind ||
+			envelope.Message.Kind == wire.KindShardProbe) {
 			envelope.Delay = delay
 		}
 	}
@@ -91,7 +92,7 @@ func TestOnlyTimeAfterTheDeadlineIsAWaitWithinARoundPeriod(t *testing.T) {
 	const gracePeriod = 2 * time.Second
 	for name, expected := range map[string][]protocol.Wait{
 		"credited before the deadline": nil,
-		"never credited":               {newWait(protocol.StepUpload, gracePeriod)},
+		"never credited":               {newWait(protocol.StepUploadHold, gracePeriod+3*membership.MinBatchTime)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newCluster(t, func(settings *membership.Settings) {
@@ -101,7 +102,7 @@ func TestOnlyTimeAfterTheDeadlineIsAWaitWithinARoundPeriod(t *testing.T) {
 			cluster.CheckIn(cluster.Workstations...)
 			cluster.Mask(cluster.Workstations...)
 			cluster.Upload(cluster.Workstations[:12]...)
-			delayDeliveries(cluster, wire.KindShardDelivery, 10*time.Second)
+			delayDeliveries(cluster, wire.KindShardDelivery, 20*time.Second)
 			if expected != nil {
 				cluster.RunFor(29*time.Second - cluster.Elapsed)
 			}

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -20,7 +21,7 @@ const (
 	// lateUploadLead is how long before the deadline the attackers upload. Their certificates need every honest
 	// validator that is no victim, so the shards must have time to cross the slowest of those downlinks.
 	lateUploadLead = 10 * time.Second
-	// lateCertificateLead is how long before the end of the grace period the attackers complete their certificates.
+	// lateCertificateLead is how long before the end of their bound the attackers complete their certificates.
 	lateCertificateLead = time.Second
 	// slowAnswerDelay is just below the timeout of a repair request.
 	slowAnswerDelay = 900 * time.Millisecond
@@ -85,8 +86,10 @@ func (attacker *closeAttacker) announceWork(status *peers.Status) wire.Message {
 		attacker.enableBehaviors()
 	}
 	if status.Phase == protocol.PhaseSubmit {
-		gracePeriod := time.Duration(attacker.validator.world.schedule.Settings.GracePeriod)
-		attacker.acknowledgeAt = attacker.Now().Add(status.Remaining + gracePeriod - lateCertificateLead)
+		members := &attacker.validator.world.genesis.Membership
+		bounds := membership.NewDrainBounds(members.Hospitals, &members.Settings, attacker.validator.world.getUpdateLength())
+		bound := bounds.GetUploadBound(&members.Hospitals[attacker.validator.index])
+		attacker.acknowledgeAt = attacker.Now().Add(status.Remaining + bound - lateCertificateLead)
 	}
 	status.IsBusy = status.IsBusy || status.Phase == protocol.PhaseSubmit
 	return wire.NewMessage(wire.KindPeerStatus, status)

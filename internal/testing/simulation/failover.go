@@ -14,8 +14,8 @@ type operation struct {
 	// phaseLength is the time from the start to failover.Request.PhaseEnd.
 	phaseLength time.Duration
 	spread      int
-	// gracePeriod is that of an upload, which may exceed the setting.
-	gracePeriod time.Duration
+	// uploadOpening is set for an upload.
+	uploadOpening *protocol.Opening
 	// exchange talks to one validator. It returns nil for a dropout, which ends the operation.
 	exchange func(*connection) *protocol.Response
 	// proveRefusal, if not nil, returns the response that the validator proves after a refusal, or else nil.
@@ -63,15 +63,18 @@ func (workstation *workstation) drawStallTimeout(world *world) time.Duration {
 func (workstation *workstation) runWithFailover(caller *actor, options operation) *protocol.Response {
 	request := failover.Request{
 		Round: options.round, Timeout: workstation.drawStallTimeout(caller.world), Spread: options.spread,
-		GracePeriod:      time.Duration(caller.schedule.Settings.GracePeriod),
-		MaxOverloadPause: caller.schedule.Settings.GetMaxOverloadPause(),
-		CheckInTimeout:   time.Duration(caller.schedule.Settings.CheckInTimeout),
+		GracePeriod: time.Duration(caller.schedule.Settings.GracePeriod),
 	}
 	if caller.schedule.UsesClientTimeouts && options.phaseLength > 0 {
 		request.Timeout = request.GracePeriod
 		request.PhaseEnd = caller.getTrueTime().Add(options.phaseLength)
 	}
-	request.GracePeriod = max(request.GracePeriod, options.gracePeriod)
+	if options.uploadOpening != nil {
+		request.SetUploadTimes(options.uploadOpening, workstation.home.name)
+	}
+	if !caller.schedule.UsesClientTimeouts {
+		request.DeliveryTime = 0 // Early second uploads cause conflicting batches.
+	}
 	driver := &operationDriver{
 		operation: options, workstation: workstation, caller: caller,
 		state: workstation.failover.StartOperation(request),

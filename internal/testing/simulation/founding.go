@@ -90,6 +90,8 @@ func (validator *validator) getMembership() membership.Hospital {
 		Key:      validator.key.GetPublicKey(),
 		ShareKey: validator.firstShareKey.GetPublicKey(),
 		Quota:    validator.hospital.WorkstationCount,
+
+		LinkMbitPerSecond: validator.hospital.ApprovedMbitPerSecond,
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/simulation"
 )
 
@@ -61,24 +60,21 @@ func TestStandbyRepeatsNoLateBatchOnASlowLink(t *testing.T) {
 	}
 }
 
-// expectLostReceipts marks issue as open while any of 10 seeds loses a receipt, because one seed can pass by chance.
-func expectLostReceipts(t *testing.T, issue string, newSchedule func(seed uint64) *simulation.Schedule) {
+// requireAllReceipts runs 10 seeds, because one seed can pass by chance.
+func requireAllReceipts(t *testing.T, newSchedule func(seed uint64) *simulation.Schedule) {
 	t.Helper()
-	knownissue.ExpectFailure(t, issue, func() error {
-		for seed := range uint64(10) {
-			schedule := newSchedule(seed)
-			expected := int(schedule.RoundCount) * workstationsPerRound
-			if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
-				return fmt.Errorf("seed %d: %d receipts, expected %d", seed, actual, expected)
-			}
+	for seed := range uint64(10) {
+		schedule := newSchedule(seed)
+		expected := int(schedule.RoundCount) * workstationsPerRound
+		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
+			t.Errorf("seed %d: %d receipts, expected %d", seed, actual, expected)
 		}
-		return nil
-	})
+	}
 }
 
 func TestStandbyServesAfterALateLinkLossOnASlowLink(t *testing.T) {
 	t.Parallel()
-	expectLostReceipts(t, "a late link loss costs the round on a slow link", func(seed uint64) *simulation.Schedule {
+	requireAllReceipts(t, func(seed uint64) *simulation.Schedule {
 		schedule, hospital := newShortPhaseSchedule(seed)
 		schedule.RoundCount = 1
 		useSlowLink(schedule, hospital)
@@ -115,11 +111,10 @@ func TestStandbyServesAfterALinkLossAtAnyTimeBeforeTheDeadline(t *testing.T) {
 }
 
 func TestStandbyServesAfterALateLinkLossWithAShortGracePeriod(t *testing.T) {
-	const issue = "a late link loss costs the round with a short grace period"
 	for _, gracePeriod := range []time.Duration{3 * time.Second, 5 * time.Second} {
 		t.Run(gracePeriod.String(), func(t *testing.T) {
 			t.Parallel()
-			expectLostReceipts(t, issue, func(seed uint64) *simulation.Schedule {
+			requireAllReceipts(t, func(seed uint64) *simulation.Schedule {
 				schedule, _ := newShortPhaseSchedule(seed)
 				schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
 				schedule.Settings.GracePeriod = membership.Duration(gracePeriod)
@@ -156,13 +151,8 @@ func TestStandbySendsOneBatchAfterACrashOnASlowLink(t *testing.T) {
 
 func TestStandbyServesAfterALinkLossInTheGracePeriod(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "a link loss after the deadline costs the round on a slow link", func() error {
-		schedule := newFailureAfterDeadlineSchedule(simulation.FaultIsolation)
-		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != workstationsPerRound {
-			return fmt.Errorf("%d receipts, expected %d", actual, workstationsPerRound)
-		}
-		return nil
-	})
+	schedule := newFailureAfterDeadlineSchedule(simulation.FaultIsolation)
+	requireCount(t, runSchedule(t, schedule), "receipts", workstationsPerRound)
 }
 
 // checkCreditBesideSilentColleagues lets only the first of the hospital's three workstations countersign.

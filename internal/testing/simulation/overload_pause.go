@@ -7,13 +7,22 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
+// computeHoldDelay returns by how much G of docs/guarantees.md may exceed grace_period in the current phase. It leaves
+// out the evidence time, which progressTimeout covers.
+func (world *world) computeHoldDelay() time.Duration {
+	if len(world.history.rounds) == 0 {
+		return 0
+	}
+	_, uploadHold := world.computeHolds()
+	layered := membership.Settings{MaskLayerCount: world.history.getCurrentRound().opening.MaskLayerCount}
+	return uploadHold - time.Duration(world.schedule.Settings.GracePeriod) + world.computeOverloadDelay() -
+		2*maxFaultyColleagueCount*layered.GetEvidenceTime(world.getUpdateLength())
+}
+
 // computeOverloadDelay returns by how much G of docs/guarantees.md may have grown in the current upload phase. Slow
 // countersignatures pause the second half of the grace period while more than n−q validators announce work, as
 // restarted ones do. The validator then adds three times that pause.
 func (world *world) computeOverloadDelay() time.Duration {
-	if len(world.history.rounds) == 0 {
-		return 0
-	}
 	round := world.history.getCurrentRound()
 	restartingCount := 0
 	for _, validator := range world.validators {
@@ -26,9 +35,9 @@ func (world *world) computeOverloadDelay() time.Duration {
 		return 0
 	}
 	settings := &world.schedule.Settings
-	layered := membership.Settings{GracePeriod: settings.GracePeriod, MaskLayerCount: round.opening.MaskLayerCount}
+	layered := membership.Settings{MaskLayerCount: round.opening.MaskLayerCount}
 	pauseStart := round.sealedAt + time.Duration(settings.SubmitTimeout) +
-		layered.GetUploadGracePeriod(world.getUpdateLength())/2
+		time.Duration(settings.GracePeriod)/2 + layered.GetEvidenceTime(world.getUpdateLength())
 	return min(4*max(0, round.staggeredUntil-pauseStart), settings.GetMaxOverloadPause())
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,7 +55,7 @@ func (schedule *Schedule) getSlowestLink() (bytesPerSecond int) {
 
 // bounds holds sums of the terms of docs/guarantees.md.
 type bounds struct {
-	// step is L + Q, roster is G + 2L + Q, and recovery is L + Q + max(R + X, L + U).
+	// step is L + Q, roster is G + 2L + Q with the G of check-in, and recovery is L + Q + max(R + X, L + U).
 	step, roster, recovery, close time.Duration
 }
 
@@ -84,9 +85,34 @@ func (world *world) computeBounds() bounds {
 	repair := 2600*time.Millisecond + computeTransferTime((headCount+5)*modelBytes)
 	exchange := computeTransferTime((validatorCount/threshold + 1) * modelBytes)
 	const unmasking = 2 * time.Second
-	roster := time.Duration(schedule.Settings.GracePeriod) + 2*ordering + quota
+	checkInHold, uploadHold := world.computeHolds()
+	notices := 2*ordering + quota
 	recovery := ordering + max(repair+exchange, ordering+unmasking)
-	return bounds{step: ordering + quota, roster: roster, recovery: recovery + quota, close: roster + recovery}
+	return bounds{
+		step: ordering + quota, roster: checkInHold + notices, recovery: recovery + quota,
+		close: uploadHold + notices + recovery,
+	}
+}
+
+const maxFaultyColleagueCount = 16
+
+// computeHolds returns the term G of each phase. It does not use membership.DrainBounds, which it checks.
+func (world *world) computeHolds() (checkIn, upload time.Duration) {
+	const minBatchTime = 3 * time.Second
+	schedule, current := world.schedule, world.history.getCurrentRound()
+	mbitPerSecond, workstationCount := uint32(membership.DefaultLinkMbitPerSecond), 0
+	for _, hospital := range schedule.Hospitals {
+		mbitPerSecond = min(mbitPerSecond, cmp.Or(hospital.ApprovedMbitPerSecond, mbitPerSecond))
+		workstationCount = max(workstationCount, hospital.WorkstationCount)
+	}
+	updateTime := time.Duration(float64(field.ElementSize*world.getUpdateLength()) * 8e3 / 0.9 / float64(mbitPerSecond))
+	shardCount := current.hospitalCount + len(schedule.Members)
+	batchTime := updateTime * time.Duration(shardCount) / time.Duration(identity.GetThreshold(current.hospitalCount))
+	layered := membership.Settings{MaskLayerCount: current.opening.MaskLayerCount}
+	gracePeriod := time.Duration(schedule.Settings.GracePeriod)
+	return gracePeriod + 3*minBatchTime, gracePeriod + 3*max(minBatchTime, batchTime) +
+		2*maxFaultyColleagueCount*layered.GetEvidenceTime(world.getUpdateLength()) +
+		time.Duration(workstationCount)*updateTime
 }
 
 // getLedgerBytes bounds the size of the coalition's payloads with their signatures and references.
@@ -133,9 +159,6 @@ func (world *world) checkCloseBound() {
 	if settings.RoundPeriod > 0 {
 		submitTime = max(submitTime, time.Duration(settings.RoundPeriod)+2*maxClockSkew)
 	}
-	// G includes the evidence time of a round with two mask layers.
-	layered := membership.Settings{MaskLayerCount: round.opening.MaskLayerCount}
-	submitTime += layered.GetUploadGracePeriod(world.getUpdateLength())
 	requireWithin("its roster", round.sealedAt, submitTime+limits.close)
 	requireWithin("its close", round.closedAt, limits.recovery)
 	requireWithin("the result votes", world.findQuorumSendTime(protocol.PayloadResult), limits.step)

@@ -86,6 +86,8 @@ type Hospital struct {
 	// LinkBytesPerSecond, if not 0, limits each direction of the site's wide-area link. Of a client's request or
 	// response, only the body counts.
 	LinkBytesPerSecond int
+	// ApprovedMbitPerSecond is membership.Hospital.LinkMbitPerSecond.
+	ApprovedMbitPerSecond uint32
 }
 
 // isHonest reports whether the validator signs only what one instance of the product signs.

@@ -155,7 +155,7 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 
 // checkProgress runs each second. previousEventCount is the number of events at its previous run.
 func (world *world) checkProgress(previousEventCount int) {
-	timeout := progressTimeout + world.computeOverloadDelay()
+	timeout := progressTimeout + world.computeHoldDelay()
 	if len(world.activeFaults) == 0 && world.Elapsed-world.progressAt > timeout {
 		world.fail("no progress for %v without a fault:%s", timeout, world.describeValidators())
 	}

@@ -42,7 +42,7 @@ type workstation struct {
 // participation is one workstation's state in one round.
 type participation struct {
 	*workstation
-	gracePeriod      time.Duration
+	opening          *protocol.Opening
 	round            uint64
 	domain           wire.Domain
 	fault            workstationFault
@@ -122,7 +122,7 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 		return
 	}
 	current.participation, current.checkIn = current.makeCheckIn(opening, enrollment)
-	current.gracePeriod = opening.Settings.GetUploadGracePeriod(opening.GetUpdateLength())
+	current.opening = &opening.Opening
 	current.misbehaveAtCheckIn(actor, opening, enrollment)
 	response := current.requestWithFailover(actor, current.checkIn)
 	if round := actor.history.rounds[current.round-1]; response.Refusal == nil && round.admittedAt == 0 {
@@ -196,7 +196,7 @@ func (current *participation) submitUpdate(actor *actor) *protocol.Response {
 	response := current.runWithFailover(actor, operation{
 		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
 		spread: failover.UploadSpread, phaseLength: current.uploadEnd - actor.Elapsed,
-		gracePeriod: current.gracePeriod,
+		uploadOpening: current.opening,
 	})
 	if response == nil || response.Refusal != nil {
 		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&

@@ -5,13 +5,14 @@ import { createElement, createHospitalName, formatDuration, setContent, setTable
 const stepLabels = {
   check_in: "slow check-ins", absence: "absent workstations", upload: "slow uploads", dropout: "dropouts",
   result_vote: "slow result vote", leader: "replaced as leader", quorum: "no quorum",
+  check_in_hold: "held check-in past its deadline", upload_hold: "held the uploads past their deadline",
 };
 
 const joinNames = (elements) => elements.flatMap((element, index) => index > 0 ? [", ", element] : [element]);
 
-function describeWait({ step, hospital, silent_hospitals: silentHospitals }) {
+function describeWait({ step, hospital, silent_hospitals: silentHospitals, other_hospitals: otherHospitals = [] }) {
   const createName = (name) => createElement("bdi", {}, name);
-  if (step !== "quorum") return [createName(hospital), `: ${stepLabels[step]}.`];
+  if (step !== "quorum") return [...joinNames([hospital, ...otherHospitals].map(createName)), `: ${stepLabels[step]}.`];
   if (!silentHospitals) return ["a quorum: validators sent heartbeats, but too few voted."];
   return ["a quorum: ", ...joinNames(silentHospitals.map(createName)), silentHospitals.length > 1 ? " were" : " was", " out of contact."];
 }
@@ -36,7 +37,7 @@ export function renderWaits(state) {
   setContent("waits-title", round ? `Waits in round ${round}` : "Waits");
   setContent("waits-note", !waits ? "known for the last 31 rounds that this validator followed" : waits.length ? "" : "none of 0.25 s or more");
   setTable("waits", waits ?? [], [
-    ["Hospital", (wait) => wait.hospital ? createHospitalName(wait.hospital, state)
+    ["Hospital", (wait) => wait.hospital ? joinNames([wait.hospital, ...wait.other_hospitals ?? []].map((name) => createHospitalName(name, state)))
       : wait.silent_hospitals ? joinNames(wait.silent_hospitals.map((name) => createHospitalName(name, state))) : "unknown", "name"],
     ["Step", (wait) => stepLabels[wait.step]],
     ["Waited", (wait) => formatDuration(wait.duration_ns / 1e9), "number"],

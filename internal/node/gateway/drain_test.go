@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/wire"
@@ -83,28 +82,16 @@ func TestRepeatedUploadsShareOneBatchAfterASilentFailure(t *testing.T) {
 	}
 }
 
-func TestWaitForADropoutAfterASilentFailureIsBounded(t *testing.T) {
-	const expectedDelay, tolerance = 750 * time.Millisecond, 50 * time.Millisecond
-	cluster, own := crashGatewayAtOffset(t, 2, 300*time.Millisecond)
-	cluster.RunFor(transport.DefaultSilenceTimeout)
-	if delay := measureSealDelay(cluster, own[0]); (delay - expectedDelay).Abs() > tolerance {
-		t.Errorf("the batch is sealed after %v, expected %v", delay, expectedDelay)
-	}
-}
-
 // One workstation misses a heartbeat before the deadline and repeats at once. The other misses it after the deadline,
 // and waits for the silence timeout.
 func TestUploadsRepeatedBeforeAndAfterTheDeadlineAreCredited(t *testing.T) {
 	cluster, own := repeatTwoUploads(t, -100*time.Millisecond, 2300*time.Millisecond)
 	cluster.WaitForResponses(own...)
-	knownissue.ExpectFailure(t, "repeated uploads that are far apart cost credit on a slow link", func() error {
-		for index, member := range own {
-			if refusal := member.Response.Refusal; refusal != nil {
-				return fmt.Errorf("the refusal of workstation %d is %s, expected a receipt", index, refusal.Code)
-			}
+	for index, member := range own {
+		if refusal := member.Response.Refusal; refusal != nil {
+			t.Errorf("the refusal of workstation %d is %s, expected a receipt", index, refusal.Code)
 		}
-		return nil
-	})
+	}
 }
 
 // The standby cannot tell this dropout from the second workstation of the previous test.
@@ -119,19 +106,16 @@ func TestUploadRepeatedBeforeTheDeadlineIsCreditedBesideADropout(t *testing.T) {
 func TestWaitForRepeatedUploadsIsBounded(t *testing.T) {
 	const tolerance = 50 * time.Millisecond
 	for name, test := range map[string]struct {
-		workstationCount         int
-		isColleagueStalled       bool
-		batchTime, expectedDelay time.Duration
+		workstationCount   int
+		isColleagueStalled bool
+		expectedDelay      time.Duration
 	}{
-		"nobody is missing":   {1, false, time.Second, 0},
-		"dropout":             {2, false, time.Second, 250 * time.Millisecond},
-		"stalled uploads":     {2, true, time.Second, time.Second},
-		"700 ms of slack":     {2, true, 9 * time.Second, 350 * time.Millisecond},
-		"no time for a batch": {2, true, 11 * time.Second, 0},
+		"nobody is missing": {1, false, 0},
+		"dropout":           {2, false, 250 * time.Millisecond},
+		"stalled uploads":   {2, true, 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, own := crashGatewayAtOffset(t, test.workstationCount, 300*time.Millisecond)
-			own[0].Home.LinkRates.Send = computeRate(test.batchTime)
 			if test.isColleagueStalled {
 				for index := range 20 {
 					cluster.RunAfter(time.Duration(index)*200*time.Millisecond, func() { startStalledUpload(own[1]) })
@@ -182,17 +166,14 @@ func TestSixteenFaultyColleaguesCostNoRepeatedUpload(t *testing.T) {
 // After the deadline, a workstation leaves a silent gateway only at the silence timeout
 // (failover.TestLateHeartbeatAfterThePhaseRepeatsNoUpload).
 func TestRepeatedUploadIsCreditedAfterASilentFailureOnASlowLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "a silent failure after the deadline costs the round on a slow link", func() error {
-		cluster, own := crashGatewayAtOffset(t, 1, 300*time.Millisecond)
-		limitUplink(cluster, own[0].Home.Index, 8*time.Second)
-		cluster.RunFor(transport.DefaultSilenceTimeout)
-		own[0].StartUpload(own[0].Home)
-		cluster.WaitForResponses(own[0])
-		if refusal := own[0].Response.Refusal; refusal != nil {
-			return fmt.Errorf("the refusal is %s, expected a receipt", refusal.Code)
-		}
-		return nil
-	})
+	cluster, own := crashGatewayAtOffset(t, 1, 300*time.Millisecond)
+	limitUplink(cluster, own[0].Home.Index, 8*time.Second)
+	cluster.RunFor(transport.DefaultSilenceTimeout)
+	own[0].StartUpload(own[0].Home)
+	cluster.WaitForResponses(own[0])
+	if refusal := own[0].Response.Refusal; refusal != nil {
+		t.Errorf("the refusal is %s, expected a receipt", refusal.Code)
+	}
 }
 
 // repeatUploadsOnASlowLink returns three workstations that have repeated their uploads when only one batch fits the
@@ -229,12 +210,9 @@ func TestSlowColleagueIsCreditedInAFailoverOnASlowLink(t *testing.T) {
 func TestSilentColleagueCostsNoCreditInAFailoverOnASlowLink(t *testing.T) {
 	cluster, own := repeatUploadsOnASlowLink(t, -1)
 	cluster.WaitForResponses(own[0])
-	knownissue.ExpectFailure(t, "silent colleagues cost the round in a failover on a slow link", func() error {
-		if refusal := own[0].Response.Refusal; refusal != nil {
-			return fmt.Errorf("the refusal is %s, expected a receipt", refusal.Code)
-		}
-		return nil
-	})
+	if refusal := own[0].Response.Refusal; refusal != nil {
+		t.Errorf("the refusal is %s, expected a receipt", refusal.Code)
+	}
 }
 
 // measureSealDelay uploads the update of member, and returns the time until its first commitment.

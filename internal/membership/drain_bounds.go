@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+const (
+	// MinBatchTime is the least time that a bound allows for a batch or a group, which also needs computation and a
+	// commit. Three of them cover the failover to another gateway on any link.
+	MinBatchTime = 3 * time.Second
+	// boundBatchCount counts the batch that is in transit at the deadline, the last one, and a repetition of that by
+	// the standby, which shares the link.
+	boundBatchCount = 3
+	// faultyColleagueCount is the number of faulty workstations whose drafts the bound of the uploads covers.
+	faultyColleagueCount = 16
+)
+
+// DrainBounds computes for how long after a deadline the validators wait for a hospital's gateways (docs/protocol.md,
+// "Deadlines"). It uses only approved values, because a faulty hospital would claim the slowest link.
+type DrainBounds struct {
+	gracePeriod, evidenceTime time.Duration
+	validatorCount, threshold int
+	updateBytes, shardBytes   int
+	// receiveTime is the time in which the slowest validator receives a shard from each hospital.
+	receiveTime time.Duration
+}
+
+// NewDrainBounds returns the bounds of a round whose updates have updateLength elements.
+func NewDrainBounds(hospitals []Hospital, settings *Settings, updateLength int) DrainBounds {
+	validators := ListValidators(hospitals)
+	bounds := DrainBounds{
+		gracePeriod: time.Duration(settings.GracePeriod), evidenceTime: settings.GetEvidenceTime(updateLength),
+		validatorCount: len(validators), threshold: identity.GetThreshold(len(validators)),
+		updateBytes: field.ElementSize * updateLength,
+	}
+	bounds.shardBytes = bounds.updateBytes / bounds.threshold
+	activeCount := 0
+	for index := range hospitals {
+		if !hospitals[index].IsSuspended {
+			activeCount++
+		}
+	}
+	for index := range validators {
+		bounds.receiveTime = max(bounds.receiveTime, validators[index].computeLinkTime(activeCount, bounds.shardBytes))
+	}
+	return bounds
+}
+
+func (hospital *Hospital) computeLinkTime(count, sizeBytes int) time.Duration {
+	// In nanoseconds, the product would overflow.
+	return time.Duration(int64(count)*int64(sizeBytes)*1000/hospital.GetLinkBytesPerSecond()) * time.Millisecond
+}
+
+// GetBatchTime returns B(h), the time of one batch of hospital.
+func (bounds DrainBounds) GetBatchTime(hospital *Hospital) time.Duration {
+	return max(MinBatchTime, bounds.receiveTime, hospital.computeLinkTime(bounds.validatorCount, bounds.shardBytes))
+}
+
+// GetDeliveryTime returns the part of GetUploadBound that is for batches.
+func (bounds DrainBounds) GetDeliveryTime(hospital *Hospital) time.Duration {
+	return boundBatchCount * bounds.GetBatchTime(hospital)
+}
+
+// GetRedraftTime returns the evidence time of the drafts that faulty workstations of hospital can force. Each draft
+// takes it twice: until its first countersignature, and in the wait for the others.
+func (bounds DrainBounds) GetRedraftTime(hospital *Hospital) time.Duration {
+	return 2 * time.Duration(min(faultyColleagueCount, hospital.Quota)) * bounds.evidenceTime
+}
+
+// GetUploadBound returns H(h), the bound of hospital after the upload deadline.
+func (bounds DrainBounds) GetUploadBound(hospital *Hospital) time.Duration {
+	return bounds.gracePeriod + bounds.GetDeliveryTime(hospital) + bounds.GetRedraftTime(hospital)
+}
+
+// GetRemoteUploadTime returns the time in which the link of hospital carries uploadCount updates.
+func (bounds DrainBounds) GetRemoteUploadTime(hospital *Hospital, uploadCount int) time.Duration {
+	return hospital.computeLinkTime(uploadCount, bounds.updateBytes)
+}
+
+// GetCheckInBound returns the bound of hospital after the check-in deadline, if it has workstationCount eligible
+// workstations. It does not depend on the model.
+func (bounds DrainBounds) GetCheckInBound(hospital *Hospital, workstationCount int) time.Duration {
+	// For each check-in, a validator gets the commitments of two mask layers, a ciphertext and its proof.
+	checkInBytes := 128*bounds.threshold + 1024
+	groupTime := hospital.computeLinkTime(workstationCount*bounds.validatorCount, checkInBytes)
+	return bounds.gracePeriod + boundBatchCount*max(MinBatchTime, groupTime)
+}

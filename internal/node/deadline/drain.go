@@ -1,0 +1,122 @@
+package deadline
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// minSilenceTimeout exceeds the time from a gateway's last heartbeat until its workstations have reached another one.
+// The longest case is a lost link, which the gateway reports to them after up to 7.5 s.
+const minSilenceTimeout = 2 * peers.ContactTimeout
+
+// gatewayState is all that decides whether a due phase waits for one gateway.
+type gatewayState struct {
+	// hasMissingWorkstation is about the gateway's own hospital. mayServeRemote is set for a validator while the
+	// hospital of any validator has a missing workstation.
+	isSuspended, hasMissingWorkstation, mayServeRemote bool
+	// isDrained is the gateway's last statement, and hasWaitingWorkstations a current one during check-in.
+	isDrained, hasWaitingWorkstations bool
+	// mayHaveLostUploads is set for a gateway that was in service when the uploads began, or later.
+	mayHaveLostUploads bool
+	// silence is the time since its last heartbeat in service, and waited that since the deadline. Neither includes
+	// the pauses of this validator.
+	silence, waited       time.Duration
+	silenceTimeout, bound time.Duration
+}
+
+// isAwaited is the rule that ends a phase. Missing information costs time, up to the bound, and never credit.
+func isAwaited(gateway gatewayState) bool {
+	switch {
+	case gateway.isSuspended, !gateway.hasMissingWorkstation && !gateway.mayServeRemote:
+		return false
+	case gateway.waited >= gateway.bound:
+		return false
+	case gateway.hasMissingWorkstation && gateway.hasWaitingWorkstations:
+		return true
+	case gateway.isDrained:
+		return false
+	case gateway.silence < gateway.silenceTimeout:
+		return true
+	}
+	// A workstation notices the failure only when it uploads, which may be just before the deadline. Its gateway may
+	// also be restarting.
+	return gateway.hasMissingWorkstation && gateway.mayHaveLostUploads &&
+		gateway.waited < gateway.silenceTimeout && gateway.silence < 2*gateway.silenceTimeout
+}
+
+// ListHolds returns the hospital of each gateway that the last UpdateNotice waited for. The caller must not keep it.
+func (timer *Timer) ListHolds() []identity.HospitalIndex { return timer.holds }
+
+// updateHolds applies isAwaited to each gateway. own is the status of this validator.
+func (timer *Timer) updateHolds(own peers.Status) {
+	state := timer.state
+	now := timer.host.Now()
+	mayServeRemote := timer.updateRemoteUploads()
+	silenceTimeout := max(time.Duration(state.Study.Settings.GracePeriod), timer.peers.ScaleTimeout(minSilenceTimeout))
+	servedSince := timer.createdAt.Add(-timer.peers.GetContactTimeout())
+	timer.holds = timer.holds[:0]
+	for _, key := range state.ListGatewayKeys() {
+		gateway, _ := state.FindGateway(key)
+		status := timer.peers.GetStatus(key)
+		if gateway == timer.Self {
+			status = own
+		}
+		servedAt, silence := timer.peers.GetLastService(key, now)
+		isConnected := timer.peers.IsConnectedAt(key, now)
+		if isAwaited(gatewayState{
+			isSuspended:            state.Membership.Hospitals[gateway.GetHospital()].IsSuspended,
+			hasMissingWorkstation:  state.CountMissing(gateway.GetHospital()) > 0,
+			mayServeRemote:         mayServeRemote && !state.Committee.IsLightGateway(gateway),
+			isDrained:              status.IsDrained(state.Domain.Round, timer.phase),
+			hasWaitingWorkstations: timer.phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations && isConnected,
+			mayHaveLostUploads:     timer.phase == protocol.PhaseSubmit && servedAt.After(servedSince),
+			silence:                silence,
+			waited:                 timer.getUsedGrace(now),
+			silenceTimeout:         silenceTimeout,
+			bound:                  timer.computeBound(gateway),
+		}) {
+			timer.holds = append(timer.holds, gateway.GetHospital())
+		}
+	}
+}
+
+// updateRemoteUploads reports whether a validator's hospital has a missing workstation, and records the uploads that
+// such hospitals without a gateway have to send to others. The record never shrinks, so neither does a bound.
+func (timer *Timer) updateRemoteUploads() (isAnyMissing bool) {
+	state := timer.state
+	now := timer.host.Now()
+	isInService := func(key identity.PublicKey) bool {
+		servedAt, _ := timer.peers.GetLastService(key, now)
+		return now.Sub(servedAt) < timer.peers.GetContactTimeout()
+	}
+	for index := range state.Committee.Keys {
+		hospital := &state.Membership.Hospitals[index]
+		missingCount := state.CountMissing(identity.HospitalIndex(index))
+		isAnyMissing = isAnyMissing || missingCount > 0
+		if missingCount > 0 && !isInService(hospital.Key) && !isInService(hospital.Standby.Key) {
+			timer.remoteUploadCount = max(timer.remoteUploadCount, missingCount)
+			timer.remoteSendTime = max(timer.remoteSendTime, timer.bounds.GetRemoteUploadTime(hospital, missingCount))
+		}
+	}
+	return isAnyMissing
+}
+
+func (timer *Timer) computeBound(gateway identity.GatewayIndex) time.Duration {
+	state := timer.state
+	hospital := &state.Membership.Hospitals[gateway.GetHospital()]
+	if timer.phase == protocol.PhaseCheckIn {
+		return timer.bounds.GetCheckInBound(hospital, state.CountExpected(gateway.GetHospital()))
+	}
+	bound := timer.bounds.GetUploadBound(hospital)
+	if !state.Committee.IsLightGateway(gateway) {
+		// At most f hospitals spread over the other 2f+1 validators, so none takes more than the largest one has.
+		bound += max(timer.remoteSendTime, timer.bounds.GetRemoteUploadTime(hospital, timer.remoteUploadCount))
+	}
+	return bound
+}
+
+// GetBound implements gateway.Timer.
+func (timer *Timer) GetBound() time.Duration { return timer.computeBound(timer.Self) }

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// The validators keep a due phase open until the gateway is drained: it has no live member and no unfinalized bundle.
+// A member is live until it has made no progress for the grace period. Only its own gateway can judge that, because a
+// gateway sends nothing while it receives and sums (journal/drained-gateways.md).
+
+// progressStepCount divides an update into the steps that count as progress.
+const progressStepCount = 16
+
+// IsBusy reports whether the gateway holds or awaits a check-in or an update that it still expects to be finalized.
+func (gateway *Gateway) IsBusy() bool {
+	if gateway.Timer.AwaitsRepeatedUploads() && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
+		return true
+	}
+	return slices.ContainsFunc(gateway.members.admitted, gateway.members.isLive) ||
+		slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
+			return sealed.state != bundleBlocked && sealed.state != bundleCountersigning &&
+				gateway.hasPendingMember(sealed)
+		})
+}
+
+func (list *memberList) isLive(member *Member) bool {
+	timeout := list.getGracePeriod()
+	switch {
+	case member.askedAt.IsZero():
+	case list.maxResponseTime == 0:
+		// Without any answer, the gateway cannot tell an overload from a hang, and no colleague needs another batch.
+		timeout += list.Round.GetEvidenceTime() + membership.MinBatchTime
+	case list.maxLateResponseTime > timeout:
+		timeout = responseTimeFactor * list.maxLateResponseTime
+	default:
+		timeout += list.Round.GetEvidenceTime()
+	}
+	return member.idleTime < timeout
+}
+
+// updateIdleTimes measures for how long the gateway has waited for each member.
+func (list *memberList) updateIdleTimes() {
+	elapsed := list.measureUnpausedTime()
+	uploadCounts := map[identity.HospitalIndex]int64{}
+	for _, member := range list.admitted {
+		if member.state == memberUploading {
+			uploadCounts[member.home]++
+		}
+	}
+	for _, member := range list.admitted {
+		isIdle := !member.askedAt.IsZero()
+		if member.state == memberUploading {
+			// The uploads of a hospital share its link, so each needs only its part of a step.
+			hasProgressed := member.upload.recordProgress(list.computeStepBytes(member) / uploadCounts[member.home])
+			isIdle = !hasProgressed
+		}
+		// The time before the first update at which a member is idle may precede its last progress.
+		if isIdle && member.wasIdle {
+			member.idleTime += elapsed
+		} else {
+			member.idleTime = 0
+		}
+		member.wasIdle = isIdle
+	}
+}
+
+// computeStepBytes returns a part of the update, or of what the slower approved link carries in the grace period.
+func (list *memberList) computeStepBytes(member *Member) int64 {
+	hospitals := list.Round.Membership.Hospitals
+	rate := min(hospitals[member.home].GetLinkBytesPerSecond(), hospitals[list.Hospital].GetLinkBytesPerSecond())
+	return min(int64(member.upload.GetSizeBytes()), rate*list.getGracePeriod().Milliseconds()/1000) / progressStepCount
+}
+
+// measureUnpausedTime returns the time since its last call, without the validators' pauses after the deadline.
+func (list *memberList) measureUnpausedTime() time.Duration {
+	now := list.Host.Now()
+	elapsed := now.Sub(list.measuredAt)
+	list.measuredAt = now
+	if list.isDue() {
+		usedGrace := max(list.usedGrace, now.Sub(list.getGraceStart()))
+		elapsed = min(elapsed, usedGrace-list.usedGrace)
+		list.usedGrace = usedGrace
+	}
+	return elapsed
+}
+
+// recordProgress reports whether the upload has received stepBytes since its last step, or waits for the spool.
+func (upload *Upload) recordProgress(stepBytes int64) (hasProgressed bool) {
+	receivedBytes := upload.receivedBytes.Load()
+	if receivedBytes-upload.stepEndBytes <= stepBytes && !upload.isSpooling.Load() {
+		return false
+	}
+	upload.stepEndBytes = receivedBytes
+	return true
+}
+
+// findLateUploadRefusal returns nil if the gateway takes an upload of workstation at this time. isRepeated is that of
+// protocol.Request, which the gateway cannot verify, so it honors it once.
+func (list *memberList) findLateUploadRefusal(workstation uint32, isRepeated bool) *protocol.Response {
+	switch {
+	case !list.isUploadLate():
+		return nil
+	case !isRepeated:
+		return list.refuseAsLate()
+	case list.hasLateUpload[workstation]:
+		// Another gateway may still take it, so this refusal must not be final.
+		return refuseAsUnavailable("workstation %d has already repeated its upload here after the deadline", workstation)
+	}
+	return nil
+}
+
+// computeLastSealTime returns when the last batch must be sealed to be delivered within the gateway's bound, also if
+// faulty members force further drafts.
+func (environment *environment) computeLastSealTime() time.Time {
+	_, start := environment.Timer.GetWindow()
+	if environment.isDue() {
+		start = environment.getGraceStart()
+	}
+	hospital := &environment.Round.Membership.Hospitals[environment.Hospital]
+	bounds := environment.bounds
+	reserve := bounds.GetBatchTime(hospital) + bounds.GetRedraftTime(hospital) + environment.getGracePeriod()/2
+	return start.Add(environment.Timer.GetBound() - reserve)
+}
+
+// computeUploadEnd returns when remote uploads should be complete: at the deadline, while they have more time before it
+// than after it.
+func (environment *environment) computeUploadEnd() time.Time {
+	_, deadline := environment.Timer.GetWindow()
+	lastSealTime := environment.computeLastSealTime()
+	if environment.isDue() {
+		return lastSealTime
+	}
+	return getLater(deadline, environment.Host.Now().Add(lastSealTime.Sub(deadline)))
+}
+
+// computeDueSealTime returns when to seal the ready updates of hospital in a due phase. The zero time means at once.
+func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule sealingRule, waiting backlog) time.Time {
+	dueAt, lastSealTime := sealer.Timer.GetDueTime(), sealer.computeLastSealTime()
+	isAnyIncomplete := slices.ContainsFunc(sealer.members.admitted, func(member *Member) bool {
+		return member.hospital == hospital && (member.state == memberQueued || member.state == memberUploading) &&
+			sealer.members.isLive(member) && !sealer.members.hasSelectedMember(member.workstation)
+	})
+	wasReady := !waiting.oldestReadyAt.After(dueAt)
+	mayRepeat := waiting.missingCount > 0 &&
+		(waiting.lastRequestAt.After(dueAt) || sealer.Timer.AwaitsRepeatedUploads())
+	switch {
+	case waiting.readyCount >= rule.maxSize, (wasReady || waiting.isRebuilding) && rule.freeSlotCount > 1:
+		return time.Time{}
+	case isAnyIncomplete, rule.isDispersing && !wasReady:
+		return lastSealTime // An event ends either wait sooner. During a dispersal, another batch would only queue.
+	case !mayRepeat || waiting.isRebuilding:
+		return time.Time{}
+	}
+	// Workstations repeat their uploads within the grace period of each other. Each batch waits for them twice as long
+	// as the one before, so that the slots last.
+	collectionEnd := waiting.oldestReadyAt.Add(sealer.getGracePeriod() >> (rule.freeSlotCount - 1))
+	return getEarlier(lastSealTime, getLater(collectionEnd, waiting.lastRequestAt.Add(rule.minPause)))
+}
