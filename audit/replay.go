@@ -244,8 +244,7 @@ func (replay *replay) verifySignatures(contributions []signedContribution) error
 	parallel.ForEachRange(len(contributions), batchSize, func(start, end int) {
 		claims := make([]identity.Claim, end-start)
 		for position, signed := range contributions[start:end] {
-			digest := protocol.ComputeContributionDigest(signed.domain, signed.SampleCount,
-				signed.GetUpdateDigest(), signed.BatchBinding)
+			digest := protocol.ComputeEntryDigest(signed.domain, signed.Contribution)
 			claims[position] = identity.Claim{Key: signed.key, Digest: digest, Signature: signed.Signature}
 		}
 		if invalid := identity.FindInvalidClaims(claims); len(invalid) > 0 {

@@ -52,6 +52,7 @@ type ledgerState struct {
 	// RosterCount, CreditCount and SampleCount describe the current round.
 	RosterCount, CreditCount int
 	SampleCount              uint64
+	Adjustments              adjustments
 	// HospitalSampleCounts splits SampleCount by hospital.
 	HospitalSampleCounts map[string]uint64
 	// genesisSettings give the default sample quota until the log states each quota.
@@ -112,6 +113,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	case *auditlog.Roster:
 		state.Stage, state.RosterCount = stageSubmit, body.WorkstationCount
 		state.RosterDigest = body.RosterDigest
+		state.Adjustments = adjustments{WeightCap: body.WeightCap, WeightFloor: body.WeightFloor}
 	case *auditlog.Contribution:
 		return state.creditContribution(body)
 	case *auditlog.RoundResult:
@@ -148,6 +150,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 	state.Stage = stageCheckIn
 	state.RoundHospitals = maps.Clone(state.Hospitals)
 	state.RosterCount, state.CreditCount, state.SampleCount = 0, 0, 0
+	state.Adjustments = adjustments{}
 	state.HospitalSampleCounts = map[string]uint64{}
 	state.RoundEpoch = opening.Epoch
 	state.RoundProtocol = state.Protocol
@@ -232,6 +235,7 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 	workstation.LastCreditedRound = contribution.Round
 	workstation.LastBinding = contribution.BatchBinding
 	state.CreditCount++
+	state.Adjustments.addContribution(contribution)
 	state.SampleCount += uint64(contribution.SampleCount)
 	return state.chargeSampleQuota(contribution)
 }
@@ -250,6 +254,9 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 		return fmt.Errorf("outcome is %q, expected one of %q", result.Outcome, outcomes)
 	case result.Time.Before(state.Time) && state.RoundProtocol < firstCorrectingProtocol:
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.Time)
+	}
+	if err := state.checkAdjustments(result); err != nil {
+		return err
 	}
 	state.Stage, state.Time = stageEnded, result.Time
 	return state.recordTrigger(result)

@@ -87,7 +87,7 @@ type Roster struct {
 	ScaleLimit uint64 `json:"scale_limit,omitempty"`
 }
 
-// Contribution credits one workstation. Signature is the workstation's own, of protocol.ComputeContributionDigest.
+// Contribution credits one workstation. Signature is the workstation's own, of protocol.ComputeEntryDigest.
 type Contribution struct {
 	Header
 	Workstation string `json:"workstation"`
@@ -99,6 +99,8 @@ type Contribution struct {
 	Version1UpdateDigest wire.Digest        `json:"update_digest,omitzero"`
 	BatchBinding         wire.Digest        `json:"batch_binding"`
 	Signature            identity.Signature `json:"signature"`
+	// IsClipped is the workstation's signed statement that it has scaled down a part of its update.
+	IsClipped bool `json:"is_clipped,omitempty"`
 }
 
 // GetUpdateDigest returns the digest that the workstation signed, from an entry of any version.
@@ -119,6 +121,13 @@ type RoundResult struct {
 	IsModelApplied bool        `json:"model_applied"`
 	// IsInvestigated announces an Investigation entry.
 	IsInvestigated bool `json:"investigated,omitempty"`
+	// IsRepeated marks an abort for norm limits that were too small. The next round has the same model and larger ones.
+	IsRepeated bool `json:"repeated,omitempty"`
+	// From protocol 5 on, these count the contributions that are clipped, whose sample count exceeds the roster's
+	// WeightCap, and whose weight the roster has raised to its WeightFloor.
+	ClippedCount      int `json:"clipped_count,omitempty"`
+	WeightCappedCount int `json:"weight_capped_count,omitempty"`
+	WeightRaisedCount int `json:"weight_raised_count,omitempty"`
 	// AbortReason explains OutcomeAborted or OutcomeFailed.
 	AbortReason string    `json:"abort_reason,omitempty"`
 	Time        time.Time `json:"time"`

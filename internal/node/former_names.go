@@ -101,6 +101,6 @@ func (search *contributionSearch) isSigned(domain wire.Domain, line []byte, acce
 		return false
 	}
 	search.signatureCount++
-	digest := protocol.ComputeContributionDigest(domain, entry.SampleCount, entry.GetUpdateDigest(), entry.BatchBinding)
+	digest := protocol.ComputeEntryDigest(domain, entry)
 	return search.key.Verify(digest, entry.Signature)
 }

@@ -3,7 +3,9 @@ package protocol
 import (
 	"encoding/binary"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/secagg/merkle"
@@ -46,7 +48,7 @@ type Countersignature struct {
 	_ struct{} `cbor:",toarray"`
 	// Fingerprint is the little-endian form of the masked update's dispersal fingerprint.
 	Fingerprint []byte
-	// Signature signs ComputeContributionDigest.
+	// Signature signs the result of AddClippingFlag.
 	Signature identity.Signature
 }
 
@@ -68,11 +70,25 @@ func ComputeBatchBinding(domain wire.Domain, challenge wire.Digest, fingerprint 
 	return domain.Hash("batch-binding", challenge, fingerprint)
 }
 
-// ComputeContributionDigest returns what a workstation signs. Its log entry holds all the inputs.
+// ComputeContributionDigest returns what a workstation signs for an update that is not clipped.
 func ComputeContributionDigest(
 	domain wire.Domain, sampleCount uint32, updateDigest, batchBinding wire.Digest,
 ) wire.Digest {
 	return domain.Hash("contribution", sampleCount, updateDigest, batchBinding)
+}
+
+// AddClippingFlag returns what a workstation signs, given the result of ComputeContributionDigest.
+func AddClippingFlag(domain wire.Domain, contribution wire.Digest, isClipped bool) wire.Digest {
+	if isClipped {
+		return domain.Hash("clipped-contribution", contribution)
+	}
+	return contribution
+}
+
+// ComputeEntryDigest returns what the signature in entry signs.
+func ComputeEntryDigest(domain wire.Domain, entry *auditlog.Contribution) wire.Digest {
+	digest := ComputeContributionDigest(domain, entry.SampleCount, entry.GetUpdateDigest(), entry.BatchBinding)
+	return AddClippingFlag(domain, digest, entry.IsClipped)
 }
 
 // BatchManifest is a commitment with one countersignature for each member.
@@ -83,6 +99,10 @@ type BatchManifest struct {
 	CumulativeFingerprint []byte `cbor:",omitempty"`
 	// Layers is nil with one mask layer.
 	Layers *layerproof.Summary `cbor:",omitempty"`
+	// ClippedMembers holds the indexes of the members that have signed their update as clipped. It is empty for none.
+	ClippedMembers Bitmap `cbor:",omitempty"`
+	// NormLevels is the median of all reports that the gateway has received from its own hospital in this round.
+	NormLevels model.NormLevels `cbor:",omitempty"`
 }
 
 // ComputeBinding returns the batch binding that the member at index signs. challenge is that of the commitment.

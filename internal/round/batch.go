@@ -59,6 +59,7 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 			UpdateDigest: member.UpdateDigest,
 			BatchBinding: manifest.ComputeBinding(state.Domain, challenge, position),
 			Signature:    countersignature.Signature,
+			IsClipped:    manifest.ClippedMembers.IsSet(position),
 		})
 	}
 }
@@ -83,6 +84,12 @@ func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.Bat
 	if hasLayers != roster.HasTwoLayers() || hasLayers && len(manifest.Layers.Statements) != len(members) {
 		return fmt.Errorf("the layer statements do not fit %d members with %d mask layers",
 			len(members), roster.MaskLayerCount)
+	}
+	if len(manifest.ClippedMembers) > len(protocol.NewBitmap(len(members))) {
+		return fmt.Errorf("ClippedMembers has %d bytes for %d members", len(manifest.ClippedMembers), len(members))
+	}
+	if err := manifest.NormLevels.Validate(); err != nil {
+		return err
 	}
 	fingerprintBytes := 0
 	if manifest.Commitment.HasParent() {
@@ -119,9 +126,10 @@ func (context *Context) FindInvalidCountersignatures(roster *Roster, manifest *p
 		}
 		sampleCount := roster.CheckIns[roster.positions[member.Workstation]].SampleCount
 		binding := manifest.ComputeBinding(context.Domain, challenge, index)
+		digest := protocol.ComputeContributionDigest(context.Domain, sampleCount, member.UpdateDigest, binding)
 		claims[index] = identity.Claim{
 			Key:       context.Membership.Workstations[member.Workstation].Key,
-			Digest:    protocol.ComputeContributionDigest(context.Domain, sampleCount, member.UpdateDigest, binding),
+			Digest:    protocol.AddClippingFlag(context.Domain, digest, manifest.ClippedMembers.IsSet(index)),
 			Signature: countersignature.Signature,
 		}
 	}

@@ -121,6 +121,7 @@ func (state *State) endRound(result auditlog.RoundResult) {
 	result.Header = state.newHeader(auditlog.TypeRoundResult)
 	result.ContributionCount = state.CountCredits()
 	result.SampleCount = state.creditedSampleCount
+	state.countAdjustments(&result)
 	result.Time = state.GetTime()
 	if state.Roster != nil {
 		result.DropoutCount = len(state.Roster.Members) - state.CountCredits()

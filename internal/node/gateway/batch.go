@@ -171,7 +171,9 @@ func (batch *batch) startAssembly() {
 	for _, countersignature := range batch.countersignatures {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
+	reports := batch.listNormReports()
 	sealer.runWork(func() func() {
+		manifest.NormLevels = sealer.Round.Study.Manifest.ComputeMedianLevels(reports)
 		manifest.CumulativeFingerprint = encoded.getProjections().cumulativeFingerprint
 		evidence, positions, err := encoded.collectEvidence(sealer.Round, sealer.Roster, manifest, batch.evidence)
 		if err == nil && len(positions) == 0 {

@@ -15,6 +15,7 @@ type bundleList struct {
 	// hasWastedDraft is set once a batch is discarded between the start of its shards and that of its manifest.
 	hasWastedDraft bool
 	remote         remoteFailures
+	normReports    normReports
 }
 
 // endBundle discards sealed. Its remaining members wait to be sealed again.

@@ -37,6 +37,7 @@ func addDigests(vectors golden.Vectors) {
 	vectors["hash/challenge"] = golden.NewSample[protocol.BatchCommitment]().ComputeChallenge(domain)
 	vectors["hash/check-in"] = golden.NewSample[protocol.CheckIn]().ComputeDigest(domain)
 	vectors["hash/check-in-group"] = golden.NewSample[protocol.CheckInGroup]().ComputeDigest(domain)
+	vectors["hash/clipped-contribution"] = protocol.AddClippingFlag(domain, firstDigest, true)
 	vectors["hash/contribution"] = protocol.ComputeContributionDigest(domain, 7, firstDigest, secondDigest)
 	vectors["hash/genesis"] = golden.NewSample[membership.Charter]().ComputeLedgerID()
 	vectors["hash/governance-proposal"] = golden.NewSample[governance.Proposal]().ComputeDigest()
