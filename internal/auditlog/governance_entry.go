@@ -76,6 +76,8 @@ type Hospital struct {
 	IsRemoved   bool   `json:"removed,omitempty"`
 	// IsMember is set for a hospital without a validator, which has no vote.
 	IsMember bool `json:"member,omitempty"`
+	// LinkMbitPerSecond is the approved link rate, and absent for the default.
+	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitempty"`
 }
 
 // Workstation holds the whole new record of a workstation that was enrolled, changed or revoked. A name identifies

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 )
 
 // proposalDraft is the state of a command that proposes a change.
@@ -47,6 +48,8 @@ func newProposeCommand() *cobra.Command {
 			parseChange),
 		newChangeCommand("sample-quota NAME COUNT", "Change the most samples that a hospital may claim in a round",
 			governance.SetSampleQuota, parseChange),
+		newChangeCommand("link-rate NAME MBIT_S", "Change the approved rate of a hospital's link",
+			governance.SetLinkRate, parseChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseChange),
 		newChangeCommand("configuration KEY=VALUE...", "Change what every trainer receives; KEY= removes a key",
 			governance.SetConfiguration, parseChange),
@@ -140,6 +143,10 @@ func parseChange(_ context.Context, draft *proposalDraft, arguments []string) (e
 	case governance.SetSampleQuota:
 		if draft.SampleQuota, err = strconv.ParseUint(arguments[1], 10, 64); err != nil {
 			return fmt.Errorf("the sample quota is %q, expected a positive whole number", arguments[1])
+		}
+	case governance.SetLinkRate:
+		if draft.LinkMbitPerSecond, err = membership.ParseLinkRate(arguments[1]); err != nil {
+			return err
 		}
 	case governance.AddAuditor:
 		if draft.Key, err = identity.ParsePublicKey(arguments[1]); err != nil {

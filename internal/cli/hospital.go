@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
 )
 
 const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sample_count and optionally\n" +
@@ -45,6 +46,11 @@ func newHospitalInitCommand() *cobra.Command {
 	flags.IntVar(&application.Quota, "quota", 50, "the most workstations that the hospital may have enrolled at once")
 	flags.Uint64Var(&application.SampleQuota, "sample-quota", 0, "the most that its workstations' max_sample_count "+
 		"may add up to (default: the sum in --workstations, or else the median of the other hospitals)")
+	flags.Func("link-rate", "the `MBIT_S` that the link to other hospitals sustains in both directions, for a quorum "+
+		"to approve (default 100)", func(text string) (err error) {
+		application.LinkMbitPerSecond, err = membership.ParseLinkRate(text)
+		return err
+	})
 	listenAddress := flags.String("listen-address", "",
 		"local host:port to listen on (default: the port of --address, on all interfaces)")
 	listPath := flags.String("workstations", "", "a founder's first workstations, as a `FILE`")

@@ -25,15 +25,16 @@ func writeMembers(
 	auditors []membership.Auditor, settings *membership.Settings,
 ) {
 	totalQuota := sumSampleQuotas(hospitals)
-	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples")
+	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples\tlink")
 	for _, hospital := range hospitals {
 		var role string
 		if hospital.IsMember {
 			role = "\tmember"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d%s\n",
+		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\t%d Mbit/s%s\n",
 			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
-			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name], role)
+			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name],
+			hospital.GetLinkMbitPerSecond(), role)
 	}
 	if len(auditors) > 0 {
 		fmt.Fprintln(table, "\nauditor\tkey\treads")

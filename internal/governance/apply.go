@@ -134,6 +134,11 @@ func (change *Change) applyToHospital(members *membership.Membership) error {
 		hospital.Address = change.Address
 	case SetQuota:
 		hospital.Quota = change.Quota
+	case SetLinkRate:
+		if change.LinkMbitPerSecond == 0 {
+			return fmt.Errorf("link_mbit_s=0, expected 1 to %d", membership.MaxLinkMbitPerSecond)
+		}
+		hospital.LinkMbitPerSecond = change.LinkMbitPerSecond
 	case SetSampleQuota:
 		return setSampleQuota(members, hospital, change.SampleQuota)
 	default:

@@ -196,6 +196,8 @@ func (boundary *Boundary) listChangedRecords(next *membership.Membership) (entri
 			IsSuspended: hospital.IsSuspended,
 			IsMember:    hospital.IsMember,
 			IsRemoved:   membership.FindHospital(next.Hospitals, hospital.Name) < 0,
+
+			LinkMbitPerSecond: hospital.LinkMbitPerSecond,
 		}
 	}
 	for _, hospital := range current.Hospitals {

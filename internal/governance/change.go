@@ -19,7 +19,7 @@ type Kind string
 
 // Kinds of change, with the fields that each uses.
 const (
-	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota, RequestProof
+	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota, link rate, RequestProof
 	AddMember       Kind = "add_member"       // As AddHospital, without ShareKey
 	PromoteMember   Kind = "promote_member"   // As ReplaceKey
 	RemoveHospital  Kind = "remove_hospital"  // Name
@@ -29,6 +29,7 @@ const (
 	SetAddress      Kind = "set_address"      // Name, Address
 	SetQuota        Kind = "set_quota"        // Name, Quota
 	SetSampleQuota  Kind = "set_sample_quota" // Name, SampleQuota
+	SetLinkRate     Kind = "set_link_rate"    // Name, LinkMbitPerSecond
 	SetSettings     Kind = "set_settings"     // Settings
 	SetModel        Kind = "set_model"        // Model, Manifest, ManifestDigest
 	PauseTraining   Kind = "pause_training"
@@ -61,6 +62,8 @@ type Change struct {
 	Quota    int                   `json:"quota,omitzero"`
 	// SampleQuota may be 0 for AddHospital, which then applies the default.
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
+	// LinkMbitPerSecond is 0 for the default.
+	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitzero"`
 	// CanReadModels gives an auditor the models and the aggregates besides the log.
 	CanReadModels bool `json:"read_models,omitzero"`
 	// RequestProof binds ShareKey to Key.
@@ -116,8 +119,13 @@ func (change *Change) describeFields() (text string, stated Change) {
 			sampleQuota = fmt.Sprint("sample quota ", change.SampleQuota)
 		}
 		verb := strings.ReplaceAll(string(change.Kind), "_", " ")
-		return fmt.Sprintf("%s %q at %q with quota %d, %s and key %v",
-			verb, change.Name, change.Address, change.Quota, sampleQuota, change.Key), stated
+		text = fmt.Sprintf("%s %q at %q with quota %d, %s and key %v",
+			verb, change.Name, change.Address, change.Quota, sampleQuota, change.Key)
+		stated.LinkMbitPerSecond = change.LinkMbitPerSecond
+		if change.LinkMbitPerSecond != 0 {
+			text += fmt.Sprintf(", on a link of %d Mbit/s", change.LinkMbitPerSecond)
+		}
+		return text, stated
 	case ReplaceKey, PromoteMember:
 		stated.Address, stated.Key, stated.ShareKey = change.Address, change.Key, change.ShareKey
 		stated.RequestProof = change.RequestProof
@@ -137,6 +145,9 @@ func (change *Change) describeFields() (text string, stated Change) {
 	case SetSampleQuota:
 		stated.SampleQuota = change.SampleQuota
 		return fmt.Sprintf("set the sample quota of hospital %q to %d", change.Name, change.SampleQuota), stated
+	case SetLinkRate:
+		stated.LinkMbitPerSecond = change.LinkMbitPerSecond
+		return fmt.Sprintf("set the link rate of hospital %q to %d Mbit/s", change.Name, change.LinkMbitPerSecond), stated
 	case AddAuditor:
 		stated.Key = change.Key
 		stated.CanReadModels = change.CanReadModels
@@ -225,5 +236,6 @@ func (change *Change) getHospital() membership.Hospital {
 	return membership.Hospital{
 		Name: change.Name, Address: change.Address, Key: change.Key, ShareKey: change.ShareKey,
 		Quota: change.Quota, SampleQuota: change.SampleQuota, IsMember: change.Kind == AddMember,
+		LinkMbitPerSecond: change.LinkMbitPerSecond,
 	}
 }

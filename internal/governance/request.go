@@ -13,6 +13,8 @@ type RequestProof struct {
 	Quota       int                `json:"quota"`
 	SampleQuota uint64             `json:"sample_quota"`
 	Signature   identity.Signature `json:"signature"`
+	// LinkMbitPerSecond is 0 for the default.
+	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitzero"`
 }
 
 // NewValidatorChange returns the change of kind for the request of hospital, which has signature and lists no
@@ -20,11 +22,14 @@ type RequestProof struct {
 func NewValidatorChange(kind Kind, hospital membership.Hospital, signature identity.Signature) Change {
 	change := Change{
 		Kind: kind, Name: hospital.Name, Address: hospital.Address, Key: hospital.Key, ShareKey: hospital.ShareKey,
-		RequestProof: RequestProof{hospital.Address, hospital.Quota, hospital.SampleQuota, signature},
+		RequestProof: RequestProof{
+			hospital.Address, hospital.Quota, hospital.SampleQuota, signature, hospital.LinkMbitPerSecond,
+		},
 	}
 	if kind == AddHospital || kind == AddMember {
 		change.Quota = hospital.Quota
 		change.SampleQuota = hospital.SampleQuota
+		change.LinkMbitPerSecond = hospital.LinkMbitPerSecond
 	}
 	return change
 }
@@ -36,6 +41,7 @@ func (change *Change) verifyRequest() error {
 	requested := membership.Hospital{
 		Name: change.Name, Key: change.Key, ShareKey: change.ShareKey, IsMember: change.isForMember(),
 		Address: proof.Address, Quota: proof.Quota, SampleQuota: proof.SampleQuota,
+		LinkMbitPerSecond: proof.LinkMbitPerSecond,
 	}
 	digest := membership.ComputeRequestDigest(membership.RequestVersion, requested, nil)
 	if !change.Key.Verify(digest, proof.Signature) {

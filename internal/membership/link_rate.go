@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 )
 
 const (
@@ -30,4 +31,14 @@ func ValidateLinkRate(mbitPerSecond uint32) error {
 		return fmt.Errorf("link_mbit_s=%d, expected at most %d", mbitPerSecond, MaxLinkMbitPerSecond)
 	}
 	return nil
+}
+
+// ParseLinkRate parses a rate that an operator has stated.
+func ParseLinkRate(text string) (mbitPerSecond uint32, err error) {
+	rate, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || rate < 1 || rate > MaxLinkMbitPerSecond {
+		return 0, fmt.Errorf("the link rate is %q, expected a whole number of Mbit/s from 1 to %d",
+			text, MaxLinkMbitPerSecond)
+	}
+	return uint32(rate), nil
 }

@@ -85,7 +85,7 @@ func GetDefaultSettings(privacy Privacy) Settings {
 		MaxSampleCount:      100_000,
 		MaxBatchSize:        MaxBatchSize,
 		OwnBatchLimit:       12,
-		RemoteBatchLimit:    4,
+		RemoteBatchLimit:    defaultRemoteBatchLimit,
 		RetainedRounds:      16,
 	}
 }

@@ -42,6 +42,9 @@ func (state *State) migrateBlock(block *protocol.FinalizedBlock) (entries [][]by
 	for _, entry := range entries {
 		state.Frontier.Append(entry)
 	}
+	if next != nil && next.Version == SnapshotVersion {
+		next.Membership.Settings.UpgradeRemoteBatchLimit()
+	}
 	return entries, next
 }
 

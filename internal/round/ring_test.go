@@ -32,8 +32,9 @@ func TestHospitalsCannotChooseToBeAdjacentToAVictim(t *testing.T) {
 				attackers[hospital] = true
 			}
 		}
-		if count := len(attackers); version == 3 && count != 58 || version > 3 && count > 16 {
-			t.Errorf("version %d: %d attackers are adjacent, expected 58 in version 3 and otherwise about 4",
+		// In version 3 the 61 are consecutive, in an order that follows from the hash of the settings.
+		if count := len(attackers); version == 3 && count < 30 || version > 3 && count > 16 {
+			t.Errorf("version %d: %d attackers are adjacent, expected 30 or more in version 3 and otherwise about 4",
 				version, count)
 		}
 	}

@@ -46,6 +46,8 @@ type Application struct {
 	Quota   int
 	// SampleQuota is 0 for the sum of the MaxSampleCount of Workstations.
 	SampleQuota uint64
+	// LinkMbitPerSecond is the link rate to approve, or 0 for the default.
+	LinkMbitPerSecond uint32
 	// Workstations need no Hospital field.
 	Workstations []membership.Workstation
 }
@@ -76,6 +78,7 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	request := &Request{Version: membership.RequestVersion, Hospital: membership.Hospital{
 		Name: application.Name, Address: application.Address, Quota: application.Quota,
 		Key: key.GetPublicKey(), Standby: application.Standby, IsMember: application.IsMember,
+		LinkMbitPerSecond: application.LinkMbitPerSecond,
 	}}
 	if !application.IsMember {
 		shareKeys, err := keyfile.LoadShareKeys(config.GetKeyDirectory(directory))
@@ -91,7 +94,7 @@ func CreateRequest(directory string, application Application) (*Request, error) 
 	own := membership.Membership{Workstations: request.Workstations}
 	request.Hospital.SampleQuota = cmp.Or(application.SampleQuota, own.SumEnrolledSamples()[application.Name])
 	own.Hospitals = []membership.Hospital{request.Hospital}
-	if err := own.CheckSampleQuotas(); err != nil {
+	if err := cmp.Or(own.CheckSampleQuotas(), membership.ValidateLinkRate(application.LinkMbitPerSecond)); err != nil {
 		return nil, err
 	}
 	request.Signature = key.Sign(request.computeDigest())

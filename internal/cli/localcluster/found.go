@@ -35,6 +35,8 @@ type Hospital struct {
 	WorkstationCount int
 	// IsMember gives the hospital a gateway and no validator. Members follow all other hospitals.
 	IsMember bool
+	// LinkMbitPerSecond is the approved link rate, or 0 for the default.
+	LinkMbitPerSecond uint32
 	// DashboardAddress is empty for no dashboard, because validators on one machine cannot share the default port.
 	DashboardAddress string
 	// Configure, if set, changes the validator's configuration, which by default listens on Address.
@@ -102,7 +104,7 @@ func createHospital(layout Layout, consortium Consortium, index, firstWorkstatio
 	hospital, directory := consortium.Hospitals[index], layout.GetValidatorDirectory(index)
 	application := founding.Application{
 		Name: GetHospitalName(index), Address: hospital.Address, Quota: hospital.WorkstationCount,
-		IsMember: hospital.IsMember,
+		IsMember: hospital.IsMember, LinkMbitPerSecond: hospital.LinkMbitPerSecond,
 	}
 	for id := firstWorkstation; id < firstWorkstation+hospital.WorkstationCount; id++ {
 		key, err := keyfile.CreateIdentity(layout.GetWorkstationDirectory(id))

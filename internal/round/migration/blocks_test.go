@@ -130,6 +130,9 @@ func TestUpgradeKeepsModelsAndAValidMembership(t *testing.T) {
 			if err := upgraded.Membership.Validate(); err != nil {
 				t.Fatal(err)
 			}
+			if upgraded.Membership.Settings.RemoteBatchLimit == 4 {
+				t.Fatal("guest_batch_budget is 4 after the upgrade, expected the new default")
+			}
 			current, _ := round.Open(upgraded)
 			if current.IsMigrating() || current.Models[len(current.Models)-1].Digest != upgraded.Model {
 				t.Fatalf("the upgraded snapshot is %+v, expected a current one that retains its model", upgraded)

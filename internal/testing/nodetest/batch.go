@@ -72,12 +72,25 @@ func (cluster *Cluster) ListCertifiedBatches(round uint64) []protocol.BatchManif
 func (cluster *Cluster) MakeChildBatch(
 	gateway int, parent *Batch, alter func(shards [][]uint32), members ...*Workstation,
 ) *Batch {
+	return cluster.makeBatch(gateway, getBundleHospital(gateway, members[0]), parent, alter, members)
+}
+
+// MakeBatchOfHospital returns the first batch of a chain that names hospital, whether or not that is valid.
+func (cluster *Cluster) MakeBatchOfHospital(
+	gateway int, hospital identity.HospitalIndex, members ...*Workstation,
+) *Batch {
+	return cluster.makeBatch(gateway, hospital, &Batch{Sum: make([]uint32, cluster.parameterCount)}, nil, members)
+}
+
+func (cluster *Cluster) makeBatch(
+	gateway int, hospital identity.HospitalIndex, parent *Batch, alter func(shards [][]uint32), members []*Workstation,
+) *Batch {
 	opening := members[0].Opening
 	batch := &Batch{Sum: slices.Clone(parent.Sum)}
 	commitment := &batch.Manifest.Commitment
 	*commitment = protocol.BatchCommitment{
 		Gateway:  identity.GatewayIndex(gateway),
-		Hospital: getBundleHospital(gateway, members[0]),
+		Hospital: hospital,
 		Parent:   parent.Subject,
 	}
 	for _, member := range members {

@@ -79,7 +79,7 @@ func Prepare(
 		}
 		consortium.Hospitals = append(consortium.Hospitals, localcluster.Hospital{
 			Address: dialAddress, WorkstationCount: input.Hospitals[index], Configure: configureProcess,
-			IsMember: input.IsLightGateway(index),
+			IsMember: input.IsLightGateway(index), LinkMbitPerSecond: input.GetApprovedLinkRate(index),
 		})
 	}
 	layout := localcluster.Layout{Directory: directory}

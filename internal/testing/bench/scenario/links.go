@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"tavora.example/fedledger/internal/membership"
 )
 
 // Link describes the wide-area link that each of some hospitals has, in each direction.
@@ -25,6 +27,19 @@ func (scenario *Scenario) FindLink(hospital int) *Link {
 		}
 	}
 	return nil
+}
+
+// GetApprovedLinkRate returns the rate in Mbit/s with which hospital founds the ledger. Without any link that is 0, the
+// product's default. Beside limited links, an unlimited one counts as the fastest of them, and at least the default.
+func (scenario *Scenario) GetApprovedLinkRate(hospital int) uint32 {
+	if link := scenario.FindLink(hospital); link != nil {
+		return uint32(link.MbitPerSecond)
+	}
+	var maxRate uint32
+	for _, link := range scenario.Links {
+		maxRate = max(maxRate, uint32(link.MbitPerSecond), membership.DefaultLinkMbitPerSecond)
+	}
+	return maxRate
 }
 
 func (scenario *Scenario) validateLinks() error {

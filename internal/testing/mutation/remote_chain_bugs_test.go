@@ -1,0 +1,33 @@
+package mutation
+
+// remoteChainBugs cost the workstations of a failed validator their credit at another gateway.
+var remoteChainBugs = []bug{{
+	name: "remote slots are not rationed", file: "node/gateway/sealing.go",
+	original: "rule.freeSlotCount -= sealer.countReservedRemoteSlots()", replacement: "rule.freeSlotCount = 1000",
+	detectors: []string{"node/gateway.TestRemoteUploadsUpToTheDeadlineAreCredited"},
+}, {
+	name: "mixed batch exceeds its budget", file: "node/gateway/remote_chain.go",
+	original: "totalBudget+budget <= layerproof.MaxBatchBudget", replacement: "true",
+	detectors: []string{"node/gateway.TestRemoteBatchesSplitAtTheirBudgetAtTheDeadline"},
+}, {
+	name: "no slots are kept for split batches", file: "node/gateway/remote_chain.go",
+	original: "return estimate.batchCount", replacement: "return 0",
+	detectors: []string{"node/gateway.TestRemoteUploadsUpToTheDeadlineAreCredited"},
+}, {
+	name: "suspects stay in every remote draft", file: "node/gateway/remote_chain.go",
+	original: "failures.consecutiveCount >= maxFailureCount", replacement: "false",
+	detectors: []string{"node/gateway.TestSilentWorkstationsOfALiarCostAnotherRemoteHospitalFewDrafts"},
+}, {
+	name: "one hospital spends all remote deliveries", file: "node/gateway/remote_chain.go",
+	original: "return spareCount < slots.Round.Committee.GetThreshold()", replacement: "return spareCount < -1000",
+	detectors: []string{"node/gateway.TestRejectedBatchesOfALiarLeaveOtherRemoteHospitalsTheirSlots"},
+}, {
+	name: "batch may name any hospital", file: "round/batch.go",
+	original:    " || commitment.Gateway.GetBundleHospital(roster.Members[position].Hospital) != commitment.Hospital",
+	replacement: " || position < 0",
+	detectors:   []string{"node/gateway.TestValidatorRefusesABatchOutsideTheTwoChains"},
+}, {
+	name: "light gateway reads the receipts of another hospital", file: "round/events.go",
+	original: "state.Frontier.Size + int64(index)", replacement: "state.Frontier.Size",
+	detectors: []string{"round.TestHospitalViewSeesOnlyItsPartOfMixedBundles"},
+}}
