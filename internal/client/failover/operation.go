@@ -25,6 +25,8 @@ type Request struct {
 	GracePeriod, CheckInTimeout, DeliveryTime, MaxHoldTime time.Duration
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
+	// hospitals gives the link rates by which an upload prefers one remote gateway to another.
+	hospitals []membership.Hospital
 }
 
 // SetUploadTimes completes the request of an upload by a workstation of hospital, which opening must list.
@@ -32,6 +34,7 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 	settings := &opening.Settings
 	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetUpdateLength())
 	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
+	request.hospitals = opening.Hospitals
 	request.GracePeriod = time.Duration(settings.GracePeriod)
 	request.CheckInTimeout = time.Duration(settings.CheckInTimeout)
 	request.DeliveryTime = bounds.GetDeliveryTime(own)

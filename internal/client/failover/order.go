@@ -1,11 +1,15 @@
 package failover
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -67,9 +71,32 @@ func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gat
 	return order
 }
 
+// preferFastLinks sorts order by each gateway's rank in it, divided by its hospital's approved link rate. So equal rates
+// keep the order, and a gateway's share of the first ranks is about proportional to its rate. No rate counts for more
+// than the (f+1)-th highest, so that all hospitals never meet at one validator, or only at faulty ones.
+func preferFastLinks(order []Gateway, hospitals []membership.Hospital) {
+	rates := map[string]int64{}
+	for _, hospital := range membership.ListValidators(hospitals) {
+		rates[hospital.Name] = int64(hospital.GetLinkMbitPerSecond())
+	}
+	if len(rates) == 0 {
+		return
+	}
+	maxRate := slices.Sorted(maps.Values(rates))[len(rates)-identity.GetThreshold(len(rates))]
+	keys := make(map[string]float64, len(order))
+	for index, gateway := range order {
+		// A validator of a later epoch than hospitals has the default rate.
+		rate := cmp.Or(rates[gateway.Hospital], membership.DefaultLinkMbitPerSecond)
+		keys[gateway.Hospital] = float64(index+1) / float64(min(rate, maxRate))
+	}
+	slices.SortStableFunc(order, func(left, right Gateway) int {
+		return cmp.Compare(keys[left.Hospital], keys[right.Hospital])
+	})
+}
+
 // Values of Request.Spread. A slow path, or a gateway that two hospitals share, then leaves no link idle.
 const (
-	// UploadSpread lets f hospitals fit into the two remote chains of each of the other 2f+1 validators.
+	// UploadSpread is small because each gateway that a hospital uses disperses batches of its own.
 	UploadSpread = 3
 	// DownloadSpread uses all validators, because a download needs no chain.
 	DownloadSpread = math.MaxInt

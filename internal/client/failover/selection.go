@@ -126,6 +126,7 @@ func (operation *Operation) listRemoteCandidates(topology Topology) []*candidate
 	var candidates []*candidate
 	config := &operation.machine.config
 	order := topology.ListRemoteGateways(operation.request.Round, config.Hospital)
+	preferFastLinks(order, operation.request.hospitals)
 	for _, gateway := range SpreadOrder(order, operation.request.Spread, config.Position) {
 		if !operation.hasRefused[gateway.Key] {
 			candidates = append(candidates, operation.getCandidate(gateway))
