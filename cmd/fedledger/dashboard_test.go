@@ -199,7 +199,9 @@ func (cluster *dashboardCluster) requirePageOfStandby() {
 	cluster.waitForText("#own-credit", "possible credits")
 	cluster.waitForText("#own-samples", "16 samples in published rounds")
 	text := browser.Evaluate[string](cluster.ctx, cluster.t, "document.body.innerText")
-	for _, unknown := range []string{"Credit per hospital", "verdict", "leader", "steal", "No standby", "sent shares"} {
+	for _, unknown := range []string{
+		"Credit per hospital", "verdict", "leader", "steal", "No standby", "sent shares", "No whole round",
+	} {
 		if strings.Contains(text, unknown) {
 			cluster.t.Errorf("the standby's page shows %q", unknown)
 		}
@@ -218,6 +220,27 @@ func (cluster *dashboardCluster) requireStandbyStatesShown() {
 	cluster.requirePageOfStandby()
 	cluster.GetProcess(localcluster.GetStandbyIndex(0)).Kill()
 	cluster.waitForText("#problem", "Standby down")
+}
+
+func TestDashboardOfARemovedGatewaySaysSo(t *testing.T) {
+	t.Parallel()
+	cluster := startDashboardCluster(t)
+	cluster.submitUpdates(cluster.sendCheckIns(0, 1, 2, 3, 4, 5, 6))
+	cluster.openPage(cluster.addresses[1])
+	cluster.waitForText("#own-samples", "6 samples")
+	for index := 1; index <= 4; index++ {
+		arguments := []string{"governance", "approve", "1"}
+		if index == 1 {
+			arguments = []string{"governance", "propose", "remove-hospital", localcluster.GetHospitalName(0)}
+		}
+		cluster.runCommand(index, arguments...)
+	}
+	cluster.waitForText("#readiness", "Not a member")
+	standbyIndex := localcluster.GetStandbyIndex(0)
+	cluster.GetProcess(standbyIndex).Kill()
+	cluster.waitForText("#readiness", "No answer")
+	requireNoError(t, cluster.StartValidator(standbyIndex))
+	cluster.waitForText("#readiness", "Not a member")
 }
 
 func TestDashboardShowsEachStateOfARunningLedger(t *testing.T) {

@@ -119,6 +119,9 @@ func newParticipation(view *round.HospitalView) statistics.Participation {
 	return statistics.Participation{Round: view.Domain.Round, IsIdle: view.Membership.IsPaused, States: states}
 }
 
+// HandlePeerRejection records that the validator with key, which is authenticated, has refused this gateway's key.
+func (light *Node) HandlePeerRejection(key identity.PublicKey) { light.peers.RecordRejection(key) }
+
 // GetStatus returns the gateway's view of the ledger. The caller owns the result.
 func (light *Node) GetStatus() *protocol.Status {
 	context := light.context
@@ -131,9 +134,10 @@ func (light *Node) GetStatus() *protocol.Status {
 		Leader:         -1,
 		Quorum:         context.Committee.GetQuorum(),
 		Rounds:         slices.Clone(light.history.rounds),
-		Link:           statistics.DescribeLink(light.Host.GetLinkRates(), context),
+		Link:           statistics.DescribeLink(light.Host.GetLinkRates(), context, light.self),
 	}
 	status.Link.RequiredReceiveBytesPerSecond = 0 // A light gateway receives no shards and no sums.
+	status.IsKeyRejected = light.exclusion != nil || light.peers.IsKeyRejected(context.Committee)
 	status.Round, status.Phase = light.getPosition()
 	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {
 		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name

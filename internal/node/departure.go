@@ -26,6 +26,7 @@ type departureDetector struct {
 
 // HandlePeerRejection records that the validator with key, which is authenticated, has refused this one's key.
 func (node *Node) HandlePeerRejection(key identity.PublicKey) {
+	node.peers.RecordRejection(key)
 	committee := node.state.Committee
 	if committee.FindIndex(node.self) < 0 || committee.FindIndex(key) < 0 {
 		return

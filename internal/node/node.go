@@ -78,6 +78,7 @@ type Core interface {
 	HandleMessage(from identity.PublicKey, message wire.Message)
 	HandlePeerConnected(key identity.PublicKey)
 	HandlePeerVersion(key identity.PublicKey, version int)
+	HandlePeerRejection(key identity.PublicKey)
 	IsReady() bool
 	GetStatus() *protocol.Status
 	Inspect() *Inspection

@@ -63,7 +63,8 @@ func (node *Node) GetStatus() *protocol.Status {
 			Standby:         node.getStandbyHealth(&hospital),
 		})
 	}
-	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context)
+	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context, node.self)
+	status.IsKeyRejected = node.peers.IsKeyRejected(state.Committee)
 	status.HasLostLedger = node.firstStart.hasLostLedger
 	status.AwaitedHospitals = node.listAwaitedHospitals()
 	status.IsBlockMissing = node.ledger.IsBlockMissing()

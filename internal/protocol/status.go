@@ -35,6 +35,8 @@ type Status struct {
 	IsStandby bool `json:"standby,omitempty"`
 	// IsIsolated reports a process that has caught up, but whose heartbeats or deliveries no quorum accepts.
 	IsIsolated bool `json:"isolated,omitempty"`
+	// IsKeyRejected reports that the validators do not admit the process's key, as after its removal or replacement.
+	IsKeyRejected bool `json:"key_rejected,omitempty"`
 	// IsReady reports that the process has caught up, and is not isolated.
 	IsReady bool      `json:"ready"`
 	Time    time.Time `json:"time"`
@@ -92,8 +94,8 @@ type LinkStatus struct {
 	// IsSendMeasured and IsReceiveMeasured are false while a rate is assumed or configured.
 	IsSendMeasured    bool `json:"send_measured"`
 	IsReceiveMeasured bool `json:"receive_measured"`
-	// RequiredSendBytesPerSecond disperses a batch within grace_period. RequiredReceiveBytesPerSecond brings the
-	// shards and sums of a round's close before the next check-in phase ends.
+	// RequiredSendBytesPerSecond disperses the last batches within the hospital's bound.
+	// RequiredReceiveBytesPerSecond brings the shards and sums of a round's close before the next check-in phase ends.
 	RequiredSendBytesPerSecond    uint64 `json:"required_send_bytes_s"`
 	RequiredReceiveBytesPerSecond uint64 `json:"required_receive_bytes_s"`
 }

@@ -158,10 +158,8 @@ func runNode(
 		IsDialOnly:   options.IsLightGateway,
 		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(custody.MinFreeDiskBytes) },
 	}
-	if !options.IsLightGateway {
-		meshConfig.HandleRejection = func(key identity.PublicKey) {
-			loop.post(classUrgent, func() { core.(*node.Node).HandlePeerRejection(key) })
-		}
+	meshConfig.HandleRejection = func(key identity.PublicKey) {
+		loop.post(classUrgent, func() { core.HandlePeerRejection(key) })
 	}
 	mesh, err := loop.connectMesh(meshConfig,
 		func(from identity.PublicKey, message wire.Message) {

@@ -73,6 +73,8 @@ type record struct {
 	receivedAt time.Time
 	// echoedAt is when the last heartbeat with Echo.IsHeard arrived.
 	echoedAt time.Time
+	// rejectedAt is when the peer last refused this process's key.
+	rejectedAt time.Time
 	// servedAt is when the last heartbeat without IsOutOfService arrived, and excusedTime that of the table then.
 	servedAt    time.Time
 	excusedTime time.Duration

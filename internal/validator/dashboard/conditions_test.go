@@ -189,6 +189,22 @@ var conditionTests = map[string]struct {
 		},
 		map[string]string{"#readiness.critical": "Isolated"},
 	},
+	"the validators refuse the key": {
+		func(ledger *testLedger) {
+			clear(ledger.status.Peers)
+			ledger.status.IsReady = false
+			ledger.status.IsKeyRejected = true
+		},
+		map[string]string{"#readiness.critical": "Not a member", "#problem": "removed, replaced or not yet added"},
+	},
+	"a slow link has isolated the validator": {
+		func(ledger *testLedger) {
+			ledger.endSlowRound()
+			ledger.status.IsReady = false
+			ledger.status.IsIsolated = true
+		},
+		map[string]string{"#readiness.critical": "Isolated", "#problem": "Credit at risk: uplink 25.0"},
+	},
 	"the validator awaits other hospitals' data": {
 		func(ledger *testLedger) { ledger.status.AwaitedHospitals = []string{"hospital-2"} },
 		map[string]string{"#readiness.critical": "Not voting"},

@@ -31,7 +31,7 @@ var conditions = []struct {
 	{(*noticeList).addQuorum, true},
 	{(*noticeList).addVersionMismatch, false},
 	{(*noticeList).addOwnHospital, true},
-	{(*noticeList).addResources, true},
+	{(*noticeList).addResources, false},
 	{(*noticeList).addStandby, true},
 	{(*noticeList).addParticipation, true},
 	{(*noticeList).addDiskSpace, false},

@@ -22,7 +22,7 @@ func (notices *noticeList) addReadiness(observed *observation) {
 	case err == nil:
 	case status.Conflict != "":
 		notices.addNotice(severityCritical, "Halted", "%v.", err)
-	case status.Hospital == "":
+	case status.Hospital == "" || errors.Is(err, errKeyRejected):
 		notices.addNotice(severityCritical, "Not a member", "%v.", err)
 	case !slices.ContainsFunc(status.Peers, isOtherConnected):
 		notices.addNotice(severityCritical, "Not connected",

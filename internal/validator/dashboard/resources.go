@@ -30,7 +30,8 @@ func AssessResources(status *protocol.Status) []Resource {
 	link := status.Link
 	resources := []Resource{
 		assessLink("uplink", link.SendBytesPerSecond, link.RequiredSendBytesPerSecond, link.IsSendMeasured,
-			"A batch takes longer than grace_period, so updates that arrive shortly before the deadline earn nothing."),
+			"The validators wait only as long as the approved link rate needs, so the last updates of a round may "+
+				"earn nothing until a quorum approves the true rate."),
 		assessLink("downlink", link.ReceiveBytesPerSecond, link.RequiredReceiveBytesPerSecond, link.IsReceiveMeasured,
 			"A round's shards may still fill the link when the next check-in ends."),
 	}

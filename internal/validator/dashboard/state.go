@@ -100,6 +100,10 @@ var (
 	ErrBlockMissing      = errors.New("no peer has supplied the certified blocks")
 )
 
+// errKeyRejected is the result of CheckReadiness for a process that is not, or no longer, part of the consortium.
+var errKeyRejected = errors.New("the validators do not admit this process's key: it is removed, replaced or not yet " +
+	"added")
+
 // CheckReadiness returns why the validator with status cannot get a contribution finalized now, or nil.
 func CheckReadiness(status *protocol.Status) error {
 	switch count := countConnected(status); {
@@ -107,6 +111,8 @@ func CheckReadiness(status *protocol.Status) error {
 		return fmt.Errorf("the ledger has two certified histories, so the validator has halted: %s", status.Conflict)
 	case status.Hospital == "":
 		return fmt.Errorf("the validator's key is not in the committee of epoch %d", status.Epoch)
+	case status.IsKeyRejected && !status.IsReady:
+		return errKeyRejected
 	case count < status.Quorum:
 		return fmt.Errorf("%d of %d validators are connected, expected at least %d",
 			count, len(status.Peers), status.Quorum)

@@ -36,7 +36,7 @@ export function drawPlot(id, { bars, lastRound, unit, minMaximum, emptyText }) {
   const maximum = Math.max(minMaximum, ...visibleBars.map((bar) => bar.segments.reduce((sum, [, value]) => sum + value, 0)));
   const step = chooseTickStep(maximum);
   const tickCount = Math.ceil(maximum / step);
-  const slotWidth = (width - margin.left - margin.right) / slotCount;
+  const slotWidth = Math.max(1, width - margin.left - margin.right) / slotCount; // A hidden plot has no width.
   const getX = (round) => margin.left + (round - firstRound + 0.5) * slotWidth;
   const getY = (value) => margin.top + (height - margin.top - margin.bottom) * (1 - value / (tickCount * step));
 

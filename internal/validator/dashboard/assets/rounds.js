@@ -59,9 +59,11 @@ export function renderPastRounds(state) {
     ["Outcome", (result) => createTag(getOutcome(result), getOutcome(result))],
     ["Credited", (result) => formatCount(result.contribution_count), "number"],
     ["Dropouts", (result) => formatCount(result.dropout_count), "number"],
-    ["Check-in", formatPhase("check_in"), "number"],
-    ["Submit", formatPhase("submit"), "number"],
-    ["Recovery", formatPhase("recovery"), "number"],
+    ...(state.status.light_gateway ? [] : [
+      ["Check-in", formatPhase("check_in"), "number"],
+      ["Submit", formatPhase("submit"), "number"],
+      ["Recovery", formatPhase("recovery"), "number"],
+    ]),
     ["Norm", formatNorm, "number"],
     ["Details", listDetails, "text"],
   ]);
