@@ -116,7 +116,7 @@ func (description modelDescription) writeTable(table io.Writer) {
 		len(description.Tensors), description.ParameterCount, description.Digest)
 	if precision != nil {
 		fmt.Fprintf(table, "The bounds are for %d workstations that change each tensor by an L2 norm of up to %g.\n"+
-			"Under settled adaptive limits, the squared rounding error is at most %.2g%% of an update's squared norm.\n",
+			"Under settled adaptive limits, the squared rounding error is up to %.2g%% of an update's squared norm.\n",
 			precision.WorkstationCount, precision.UpdateNorm, 100*precision.RoundingError)
 	}
 }

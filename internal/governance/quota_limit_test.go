@@ -33,7 +33,8 @@ func TestModelOrQuotaThatLeavesNoPrecisionIsRefused(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	ledger.members.Hospitals[0].Quota = 300
 	ledger.requireRefused(0, newProposeAction(Change{
-		Kind: SetModel, Model: wire.Digest{1}, Manifest: manifest, ManifestDigest: wire.HashBytes(wire.Encode(manifest)),
+		Kind: SetModel, Model: wire.Digest{1},
+		Manifest: manifest, ManifestDigest: wire.HashBytes(wire.Encode(manifest)),
 	}), cause)
 
 	ledger.members.Manifest = *manifest

@@ -9,7 +9,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
@@ -29,7 +28,7 @@ func TestNoHonestSumOverflowsAndGarbageExceedsEveryBudget(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		memberCount := rapid.IntRange(1, 65_000).Draw(t, "memberCount")
 		manifest := newSizedManifest(rapid.SliceOfN(rapid.IntRange(1, MaxParameterCount/40), 1, 40).Draw(t, "sizes"))
-		manifest.Tensors[0].DType = rapid.SampledFrom([]safetensors.DType{safetensors.F32, safetensors.F64}).Draw(t, "dtype")
+		manifest.Tensors[0].DType = rapid.SampledFrom(floatTypes).Draw(t, "dtype")
 		budgets := manifest.NewBudgets(Encoding{MemberCount: memberCount})
 		first := rapid.Uint64Range(1, 1<<32).Draw(t, "firstWeight")
 		other := rapid.Uint64Range(1, 1<<32).Draw(t, "otherWeight")

@@ -20,7 +20,7 @@ const (
 	maxDigitElementCount = 300_000
 	// With fewer than minDigitBits, element limits give more precision, and the low digits are zero.
 	minDigitBits, maxDigitBits = 3, 9
-	// digitBudgetDivisor limits the digits' budgets to a part of the scale, as a faulty member can use its own anywhere.
+	// digitBudgetDivisor limits the digits' budgets to a part of the scale. A faulty member can use its own anywhere.
 	digitBudgetDivisor = 8
 	// maxCarry exceeds every carry's noise: the sampler's terms end at 22 of their deviations.
 	maxCarry = 70
@@ -55,7 +55,7 @@ func (manifest *Manifest) listDigitOffsets() (offsets []int, elementCount int) {
 
 // chooseDigitBits returns the most bits of a digit that the budgets allow, and what they add to each member's budget.
 func chooseDigitBits(elementCount, memberCount int, scale uint64) (bitCount int, allowance uint64) {
-	// A digit has a deviation of 3.02 times its base, so the norm exceeds this many bases with a probability below e⁻⁷².
+	// A digit has a deviation of 3.02 bases, so the norm exceeds this many bases with a probability below e⁻⁷².
 	baseCount := uint64(math.Ceil(3.1 * (math.Sqrt(float64((1+lowDigitCount)*elementCount)) + 12)))
 	for bitCount := maxDigitBits; bitCount >= minDigitBits && elementCount > 0; bitCount-- {
 		if uint64(memberCount)*baseCount<<bitCount <= min(scale, minScale)/digitBudgetDivisor {

@@ -62,7 +62,9 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 	for position := range frequencies {
 		frequencies[position] = map[int32]float64{}
 	}
-	for sign, sites := range map[float64][]float64{1: {1200.75 + 3.0/4096, 0, 0}, -1: slices.Repeat([]float64{400.25 + 1.0/4096}, 3)} {
+	for sign, sites := range map[float64][]float64{
+		1: {1200.75 + 3.0/4096, 0, 0}, -1: slices.Repeat([]float64{400.25 + 1.0/4096}, 3),
+	} {
 		for range drawCount / tileLength {
 			var sums, update [(lowDigitCount + 1) * tileLength]int32
 			for _, value := range sites {
@@ -91,7 +93,8 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 			distance += math.Abs(difference) / 2
 		}
 		if distance > 0.01 {
-			t.Errorf("the sums of digit %d have the total variation %g, expected a sampling error of 0.006", position, distance)
+			t.Errorf("the sums of digit %d have the total variation %g, expected a sampling error of 0.006",
+				position, distance)
 		}
 	}
 }

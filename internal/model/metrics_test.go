@@ -122,7 +122,8 @@ func TestMeanIsExactIfAllReportAndTheExactTallyIsInvalidOtherwise(t *testing.T) 
 		aggregate := make([]int32, len(update))
 		for member, report := range reports {
 			trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
-			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{uint64(member + 1), 10}, random))
+			weight := Weight{uint64(member + 1), 10}
+			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 			for index, value := range update {
 				aggregate[index] += value
 			}

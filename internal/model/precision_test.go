@@ -27,7 +27,9 @@ func newSizedManifest(sizes []int) *Manifest {
 var networkFamilies = map[string]func(width int) []int{
 	"ViT": func(width int) []int {
 		square := width * width
-		block := []int{width, width, 3 * square, 3 * width, square, width, width, width, 4 * square, 4 * width, 4 * square, width}
+		block := []int{
+			width, width, 3 * square, 3 * width, square, width, width, width, 4 * square, 4 * width, 4 * square, width,
+		}
 		return append(slices.Repeat(block, 12), 768*width, 197*width, width, 2*width, 2)
 	},
 	"U-Net": func(width int) (sizes []int) {
@@ -42,7 +44,8 @@ var networkFamilies = map[string]func(width int) []int{
 	"ResNet": func(width int) (sizes []int) {
 		for stage, blockCount := range []int{3, 4, 6, 3} {
 			count := width << stage
-			for _, size := range slices.Repeat([]int{4 * count * count, 9 * count * count, 4 * count * count}, blockCount) {
+			square := count * count
+			for _, size := range slices.Repeat([]int{4 * square, 9 * square, 4 * square}, blockCount) {
 				sizes = append(sizes, size, count, count, count, count)
 			}
 		}
@@ -53,7 +56,8 @@ var networkFamilies = map[string]func(width int) []int{
 
 func buildNetwork(family string, minParameterCount int) *Manifest {
 	for width := 2; ; width++ {
-		if manifest := newSizedManifest(networkFamilies[family](width)); manifest.CountParameters() >= minParameterCount {
+		manifest := newSizedManifest(networkFamilies[family](width))
+		if manifest.CountParameters() >= minParameterCount {
 			return manifest
 		}
 	}

@@ -113,8 +113,10 @@ func TestMetricIsPublishedOnlyIfMostWorkstationsReportIt(t *testing.T) {
 		math.Abs(evaluation.Metrics[0].Value.GetValue()-0.6) > 0.09 || evaluation.Metrics[0].Coverage != "1" {
 		t.Errorf("evaluation is %+v, expected a loss of about 0.6 with coverage 1 for the first model", evaluation)
 	}
-	if evaluation := cluster.runRound("0.2", "", "", "").Evaluation; evaluation != nil {
-		t.Errorf("evaluation is %+v, expected none for a single report", evaluation)
+	for _, secondReport := range []string{"", "0.4"} {
+		if evaluation := cluster.runRound("0.2", secondReport, "", "").Evaluation; evaluation != nil {
+			t.Errorf("evaluation is %+v, expected none for at most half of the reports", evaluation)
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ func (fixture *fixture) sealRoster(sampleCounts [][]uint32) {
 		}
 		for offset, count := range counts {
 			checkIn := protocol.CheckIn{Workstation: uint32(firstID + offset), SampleCount: count}
+			checkIn.Commitments = make([]byte, fixture.Scheme.GetCommitmentsLength())
 			certificate.Group.CheckIns = append(certificate.Group.CheckIns, checkIn)
 		}
 		firstID += fixture.Directory.GetEligibleCounts()[hospital]

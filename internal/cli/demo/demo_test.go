@@ -36,7 +36,8 @@ func TestDemoTrainsBetterModelThanLoneHospital(t *testing.T) {
 	if err != nil {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
-	if rows := regexp.MustCompile(`(?m)^ +[1-4] +19 +1 .* within the rounding bound`).FindAll(output, -1); len(rows) != 4 {
+	rows := regexp.MustCompile(`(?m)^ +[1-4] +19 +1 .* within the rounding bound`).FindAll(output, -1)
+	if len(rows) != 4 {
 		t.Errorf("%d rounds have 19 credits, 1 dropout and a checked model, expected 4:\n%s", len(rows), output)
 	}
 	if !regexp.MustCompile(`(?m)^Dashboard of hospital-0: http://127\.0\.0\.1:\d+$`).Match(output) {

@@ -10,6 +10,22 @@ var modelBugs = []bug{{
 	original: "if test.Norm > test.Budget {", replacement: "if false {",
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
+	name: "the scale ignores the roster", file: "model/scale.go",
+	original: "return max(minScale, ", replacement: "return min(minScale, ",
+	detectors: []string{"model.TestRoundingErrorIsAtMostOnePercentInLargeRosters"},
+}, {
+	name: "a concentrated update overflows the sum", file: "model/clipping.go",
+	original: "min(tensor.factor, maxDifference/largest)", replacement: "max(tensor.factor, maxDifference/largest)",
+	detectors: []string{"model.TestConcentratedUpdateIsClippedBeforeItCanOverflow"},
+}, {
+	name: "the carries between digits are plain", file: "model/digits.go",
+	original: "+ noise[position] +", replacement: "+ 0*noise[position] +",
+	detectors: []string{"model.TestSumsOfDigitsShowOnlyTheirTotal"},
+}, {
+	name: "two mask layers keep a scale that no batch can carry", file: "round/budgets.go",
+	original: "limit < roster.ScaleLimit", replacement: "limit > roster.ScaleLimit",
+	detectors: []string{"round.TestHeaviestBatchOfEachHospitalFitsTheNormProof"},
+}, {
 	name: "rounding to nearest", file: "model/rounding.go",
 	original:    "words := source.DrawWords(len(differences))",
 	replacement: "words := source.DrawWords(len(differences)); for index := range words { words[index] = 1 << 31 }",
