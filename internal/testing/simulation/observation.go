@@ -101,6 +101,8 @@ func (validator *validator) checkStoreSize() {
 	// Metrics enlarge the aggregate, and the shards of each workstation's batches.
 	metricBytes := 4 * (world.getUpdateLength() - world.schedule.ParameterCount) * (1 + len(world.workstations))
 	bytesPerRound := blocksPerValidator*(validatorCount+len(world.schedule.Members))*bytesPerBlock + metricBytes
+	// The blocks' allowance covers a tiny model. A larger one needs its model, aggregate and shards.
+	bytesPerRound += 4 * max(0, world.schedule.ParameterCount-40) * (2 + len(world.workstations))
 	limit := min(len(world.history.rounds), retainedRoundCount)*bytesPerRound + len(world.history.entries)*bytesPerEntry
 	// A payload of the coalition may be stored for two blocks, and cause those and an empty one.
 	limit += 2*world.coalition.getLedgerBytes() + 3*world.coalition.payloadCount*bytesPerBlock

@@ -1,0 +1,90 @@
+package simulation_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+var sweepsLargeModel = flag.Bool("large-model-sweep", false, "sweep the failures around the deadline at full size")
+
+// largeParameterCount on a link of 1 Mbit/s takes as long as 100 million parameters on 30 Mbit/s.
+const largeParameterCount = 100_000_000 / 30
+
+const slowLinkSubmitTimeout = time.Minute
+
+// newSlowLinkSchedule gives the hospital with the standby 1 Mbit/s, and the others 3, as actual and approved rates. One
+// of its batches is in transit at the deadline, and two further uploads end just before it.
+func newSlowLinkSchedule(parameterCount int) *simulation.Schedule {
+	schedule, hospital := newStandbySchedule(1, 1)
+	schedule.ParameterCount = parameterCount
+	schedule.BodyScale = 1
+	schedule.CancelsTransfersOnCrash = true
+	schedule.Settings.SubmitTimeout = membership.Duration(slowLinkSubmitTimeout)
+	for index := range schedule.Hospitals {
+		schedule.Hospitals[index].ApprovedMbitPerSecond = 3
+	}
+	hospital.ApprovedMbitPerSecond = 1
+	for index := range schedule.Hospitals {
+		schedule.Hospitals[index].LinkBytesPerSecond = 125_000 * int(schedule.Hospitals[index].ApprovedMbitPerSecond)
+	}
+	hospital.UploadLeads = []time.Duration{20 * time.Second, 3 * time.Second, 300 * time.Millisecond}
+	return schedule
+}
+
+func TestPunctualWorkstationIsCreditedWithALargeModelOnASlowLink(t *testing.T) {
+	t.Parallel()
+	result := runSchedule(t, newSlowLinkSchedule(largeParameterCount))
+	requireCount(t, result, "receipts", workstationsPerRound)
+	requireCount(t, result, "standby batches", 0)
+}
+
+// A batch takes 10 s on the link, or 160 s at full size. Without the standby, the workstations reach other hospitals.
+func TestGatewayFailsAtEachSecondAroundTheDeadline(t *testing.T) {
+	t.Parallel()
+	parameterCount, durations := 200_000, []time.Duration{3 * time.Minute}
+	if *sweepsLargeModel {
+		parameterCount, durations = largeParameterCount, []time.Duration{5 * time.Second, 20 * time.Minute}
+	} else if testing.Short() {
+		t.Skip("the sweep is slow")
+	}
+	for _, kind := range []simulation.FaultKind{
+		simulation.FaultCrash, simulation.FaultPause, simulation.FaultIsolation, simulation.FaultSendFailure,
+	} {
+		for offset := -15 * time.Second; offset <= 15*time.Second; offset += time.Second {
+			for _, duration := range durations {
+				t.Run(fmt.Sprint(kind, "/", offset, "/", duration), func(t *testing.T) {
+					t.Parallel()
+					checkFailureAroundDeadline(t, parameterCount, simulation.Fault{
+						Kind: kind, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{standbyHospital},
+						Delay: slowLinkSubmitTimeout + offset, Duration: duration,
+					})
+				})
+			}
+		}
+	}
+}
+
+func checkFailureAroundDeadline(t *testing.T, parameterCount int, fault simulation.Fault) {
+	for _, hasStandby := range []bool{true, false} {
+		schedule := newSlowLinkSchedule(parameterCount)
+		schedule.Faults = []simulation.Fault{fault}
+		failoverCount := "standby batches"
+		if hospital := &schedule.Hospitals[standbyHospital]; !hasStandby {
+			hospital.Standby, hospital.IsFirewalled = nil, false
+			failoverCount = "failover: remote uploads"
+		}
+		counts := runSchedule(t, schedule).Counts
+		if actual := counts["receipts"]; actual != workstationsPerRound {
+			t.Errorf("hasStandby=%t: %d receipts, expected %d", hasStandby, actual, workstationsPerRound)
+		}
+		if fault.Delay < slowLinkSubmitTimeout+5*time.Second && fault.Duration > time.Minute && counts[failoverCount] == 0 {
+			t.Errorf("hasStandby=%t: the fault causes no failover", hasStandby)
+		}
+	}
+}
