@@ -88,3 +88,13 @@ func (bounds DrainBounds) GetCheckInBound(hospital *Hospital, workstationCount i
 	groupTime := hospital.computeLinkTime(workstationCount*bounds.validatorCount, checkInBytes)
 	return bounds.gracePeriod + boundBatchCount*max(MinBatchTime, groupTime)
 }
+
+// ComputeLongestHold returns the largest sum of one hospital's bounds in both phases.
+func ComputeLongestHold(hospitals []Hospital, settings *Settings, updateLength int) (holdTime time.Duration) {
+	bounds := NewDrainBounds(hospitals, settings, updateLength)
+	for index := range hospitals {
+		hospital := &hospitals[index]
+		holdTime = max(holdTime, bounds.GetCheckInBound(hospital, hospital.Quota)+bounds.GetUploadBound(hospital))
+	}
+	return holdTime
+}

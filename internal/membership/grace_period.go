@@ -17,8 +17,3 @@ func (settings *Settings) GetMaxOverloadPause() time.Duration {
 	const gracePeriodCount = 10
 	return gracePeriodCount * time.Duration(settings.GracePeriod)
 }
-
-// GetUploadGracePeriod returns GracePeriod plus the evidence time of the drafts that faulty workstations can force.
-func (settings *Settings) GetUploadGracePeriod(updateLength int) time.Duration {
-	return time.Duration(settings.GracePeriod) + 2*faultyColleagueCount*settings.GetEvidenceTime(updateLength)
-}

@@ -19,7 +19,7 @@ type Settings struct {
 	CheckInTimeout Duration `json:"check_in_timeout"`
 	// SubmitTimeout runs from the roster's checkpoint.
 	SubmitTimeout Duration `json:"submit_timeout"`
-	// GracePeriod bounds how long a deadline notice waits for gateways with a batch in progress.
+	// GracePeriod is how long a due phase waits for a silent gateway or a workstation without progress.
 	GracePeriod Duration `json:"grace_period"`
 	// MinNeighborHospitals is m of the abort rule. With 0 it follows the number of validators: f+1+⌊f/4⌋.
 	MinNeighborHospitals int `json:"min_neighbor_hospitals"`

@@ -115,7 +115,7 @@ func (node *Node) describeUnreadiness() string {
 }
 
 // recordUnreadiness notes a request of an own workstation that finds the node not ready. That workstation may reach no
-// other gateway, so the node's heartbeats then ask the validators to keep check-in open for the grace period.
+// other gateway, so the node's heartbeats then ask the validators to keep check-in open up to its bound.
 func (session *Session) recordUnreadiness() {
 	if node := session.node; session.isOwnWorkstation() && !node.IsReady() {
 		node.lag.recordWaitingWorkstation()

@@ -221,7 +221,7 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	hospitalCount := mesh.countHospitals(addresses)
 	mesh.wideArea.SetValidatorCount(hospitalCount)
 	for key, address := range addresses {
-		share := ratelimit.ComputeShare(hospitalCount, maxBodyBytes)
+		share := ratelimit.ComputeShare(hospitalCount, maxBodyBytes).WithMinRate(mesh.limitPolicy.PeerBytesPerSecond)
 		quota, isMember := mesh.limitPolicy.MemberQuotas[mesh.limitPolicy.FindHospital(key)]
 		if isMember {
 			share = share.DivideAmongMembers(len(mesh.limitPolicy.MemberQuotas), mesh.memberPool)

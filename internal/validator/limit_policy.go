@@ -24,6 +24,10 @@ func newLimitPolicy(access *node.Access, self identity.PublicKey) ratelimit.Poli
 	for _, hospital := range context.Membership.Hospitals {
 		if hospital.Name == policy.OwnHospital {
 			policy.OwnQuota = hospital.Quota
+			if hospital.Key == self && !hospital.IsMember {
+				// The bounds of the deadlines assume that each validator gets its part of the approved link.
+				policy.PeerBytesPerSecond = hospital.GetLinkBytesPerSecond() / int64(policy.HospitalCount)
+			}
 		} else if hospital.IsMember {
 			policy.MemberQuotas[hospital.Name] = hospital.Quota
 		}

@@ -49,6 +49,7 @@ type member struct {
 	Quota                       int
 	Suspended, Revoked, Removed bool
 	HasNoValidator              bool `json:"member"`
+	LinkMbitPerSecond           int  `json:"link_mbit_s"`
 }
 
 type genesisFile struct {

@@ -9,6 +9,8 @@ const (
 	promiseRoster = "a roster follows the previous round within the bound"
 	// sealInterval is the longest time for which a gateway holds the first check-in.
 	sealInterval = 5250 * time.Millisecond
+	// minBatchTime is the least value of B in the bound of a gateway.
+	minBatchTime = 3 * time.Second
 )
 
 // checkRosterTimes relies on workstations that check in as soon as a round opens. It leaves out the first round, which
@@ -26,7 +28,7 @@ func (check *checker) checkRosterTimes(log *replayedLog) {
 			stepCount += 3
 		}
 		bound := cmp.Or(check.maxRosterTime, sealInterval+time.Duration(settings.CheckInTimeout+settings.GracePeriod)+
-			time.Duration(stepCount)*computeOrderingBound(len(round.validators)))
+			3*minBatchTime+time.Duration(stepCount)*computeOrderingBound(len(round.validators)))
 		span := interval{check.getEndTime(log, index-1), round.roster.Time}
 		// A loss of the quorum restarts the bound.
 		start := span.start

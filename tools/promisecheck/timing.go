@@ -140,7 +140,24 @@ func computeOrderingBound(validatorCount int) time.Duration {
 	return 4*viewTimeout + time.Duration(getFaultLimit(validatorCount)+1)*(2*viewTimeout+electionTime)
 }
 
-// checkDeadlines by default uses only the terms G + 4·L of the close bound, which is stricter than the whole.
+// computeBatchTime returns the largest B(h) of docs/protocol.md.
+func (check *checker) computeBatchTime(validatorCount int) time.Duration {
+	hospitals := check.genesis.Membership.Hospitals
+	shardMbit := 32e-6 * float64(check.scenario.Parameters) / float64((validatorCount-1)/3+1)
+	batchTime := minBatchTime
+	for _, hospital := range hospitals {
+		shardCount := len(hospitals)
+		if hospital.HasNoValidator {
+			shardCount = validatorCount
+		}
+		seconds := float64(shardCount) * shardMbit / (0.9 * float64(cmp.Or(hospital.LinkMbitPerSecond, 100)))
+		batchTime = max(batchTime, time.Duration(seconds*float64(time.Second)))
+	}
+	return batchTime
+}
+
+// checkDeadlines by default uses only the terms G + 4·L of the close bound, which is stricter than the whole. Its G has
+// no time for remote uploads.
 func (check *checker) checkDeadlines(log *replayedLog) {
 	settings, losses := check.genesis.Membership.Settings, check.listQuorumLosses(isAnyFault)
 	var longestClose, longestDelay time.Duration
@@ -150,7 +167,7 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		gracePeriod := time.Duration(settings.GracePeriod)
+		gracePeriod := time.Duration(settings.GracePeriod) + 3*check.computeBatchTime(len(round.validators))
 		if round.maskLayerCount == 2 {
 			gracePeriod += 6400 * (time.Millisecond + time.Duration(check.scenario.Parameters))
 		}

@@ -32,23 +32,23 @@ func TestStallsAreCheckedAgainstTheCurrentValidators(t *testing.T) {
 	requireBroken(t, run, promiseResume)
 }
 
-// Round 1 ends at 60 s, and the bound is 5.25 s + 3 · 3.4 s.
+// Round 1 ends at 60 s, and the bound is 5.25 s + 9 s + 3 · 3.4 s.
 func TestRosterTimeIsBoundedWhileAQuorumIsConnected(t *testing.T) {
 	run := newFixture()
 	setRosterTime := func(seconds int) {
 		run.entries[secondCreditIndex-1]["time"] = testStart.Add(time.Duration(seconds) * time.Second)
 		run.entries[len(run.entries)-1]["time"] = testStart.Add(time.Duration(seconds/60+1) * time.Minute)
 	}
-	setRosterTime(75)
+	setRosterTime(84)
 	requireKept(t, run, promiseRoster)
-	setRosterTime(76)
+	setRosterTime(85)
 	requireBroken(t, run, promiseRoster)
 	run.addLaterFault("kill", 2, 3)
-	setRosterTime(135)
+	setRosterTime(144)
 	requireKept(t, run, promiseRoster)
-	setRosterTime(136)
+	setRosterTime(145)
 	requireBroken(t, run, promiseRoster)
-	run.flags = []string{"--max-roster", "16s"}
+	run.flags = []string{"--max-roster", "25s"}
 	requireKept(t, run, promiseRoster)
 }
 

@@ -7,7 +7,7 @@ var creditBugs = []bug{{
 	detectors: []string{"node/gateway.TestSealingRule"},
 }, {
 	name: "sealing spends the last slot", file: "node/gateway/sealing_rule.go",
-	original: "if !rule.isRationed {", replacement: "if true {",
+	original: "time.Duration(rule.freeSlotCount-1))", replacement: "time.Duration(rule.freeSlotCount))",
 	detectors: []string{"node/gateway.TestSealingRule"},
 }, {
 	name: "chain parent is not offered again", file: "node/gateway/delivery.go",

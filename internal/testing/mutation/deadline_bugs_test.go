@@ -96,6 +96,22 @@ var deadlineBugs = []bug{{
 	original: "if hasEvidenceOfLoss() ||", replacement: "if true ||",
 	detectors: []string{"node/deadline.TestSlowLinksDoNotFailARound"},
 }, {
+	name: "a gateway holds a phase without a bound", file: "node/deadline/drain.go",
+	original: "case gateway.waited >= gateway.bound:", replacement: "case false:",
+	detectors: []string{"node.TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastItsBound"},
+}, {
+	name: "the bound ignores the link", file: "membership/drain_bounds.go",
+	original: "return boundBatchCount * bounds.GetBatchTime(hospital)", replacement: "return 3 * MinBatchTime",
+	detectors: []string{"testing/simulation.TestPunctualWorkstationIsCreditedWithALargeModelOnASlowLink"},
+}, {
+	name: "a hung upload stays live", file: "node/gateway/drain.go",
+	original: "return member.idleTime < timeout", replacement: "return timeout > 0",
+	detectors: []string{"node/deadline.TestHungWorkstationHoldsTheUploadsForTheGracePeriodAndABatch"},
+}, {
+	name: "a slow upload is not live", file: "node/gateway/drain.go",
+	original: "isIdle = !hasProgressed", replacement: "isIdle = true || hasProgressed",
+	detectors: []string{"node/deadline.TestUploadThatBeganBeforeTheDeadlineMayEndAfterIt"},
+}, {
 	name: "drafts outlast the grace period", file: "node/gateway/batch_expiry.go",
 	original: "if !sealer.isDue() ||", replacement: "if true ||",
 	detectors: []string{"node/gateway.TestStaggeredCountersignaturesCostNoCredit"},

@@ -30,6 +30,8 @@ type Policy struct {
 	HospitalCount int
 	// MaxBodyBytes bounds all bodies, and ShardBytes those that a peer may send without a request.
 	MaxBodyBytes, ShardBytes int
+	// PeerBytesPerSecond is the least rate at which a validator lets each peer send, or 0 at a light gateway.
+	PeerBytesPerSecond int64
 	// GetHospital returns the name of the hospital that key belongs to, or "" for an auditor.
 	GetHospital func(key identity.PublicKey) string
 	OwnHospital string

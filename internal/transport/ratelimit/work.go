@@ -57,6 +57,12 @@ func ComputeShare(hospitalCount, maxBodyBytes int) Share {
 	}
 }
 
+// WithMinRate returns share with a rate that pays for at least bytesPerSecond of bodies.
+func (share Share) WithMinRate(bytesPerSecond int64) Share {
+	share.coreCount = max(share.coreCount, float64(bytesPerSecond)*bodyByteCost.Seconds())
+	return share
+}
+
 // WithOwnHospitalRate returns share with the rate of the validator's own hospital.
 func (share Share) WithOwnHospitalRate() Share {
 	share.coreCount = faultyCoreCount

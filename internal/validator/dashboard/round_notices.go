@@ -29,8 +29,8 @@ const skipWindowRoundCount = 6
 // computeRoundSchedule returns the age at which a round has passed all its deadlines.
 func computeRoundSchedule(members *membership.Membership) time.Duration {
 	settings := &members.Settings
-	return time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.GracePeriod+settings.SubmitTimeout) +
-		settings.GetUploadGracePeriod(settings.GetUpdateLength(&members.Manifest))
+	return time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.SubmitTimeout) +
+		membership.ComputeLongestHold(members.Hospitals, settings, settings.GetUpdateLength(&members.Manifest))
 }
 
 func (notices *noticeList) addCurrentRound(observed *observation) {

@@ -184,7 +184,8 @@ func (source *plan) computeStallTimeout() time.Duration {
 	updateBytes := float64(len(source.genesis.Membership.Workstations)) * float64(source.scenario.ParameterCount) *
 		field.ElementSize
 	timeout := stallSlack + scenario.Seconds(updateBytes/minUnmaskRate).GetDuration() +
-		time.Duration(max(settings.CheckInTimeout, settings.SubmitTimeout)+settings.RoundPeriod+settings.GracePeriod)
+		time.Duration(max(settings.CheckInTimeout, settings.SubmitTimeout)+settings.RoundPeriod) +
+		membership.ComputeLongestHold(source.genesis.Membership.Hospitals, &settings, source.scenario.ParameterCount)
 	faultTimes := map[int]time.Duration{}
 	var longest time.Duration
 	for _, fault := range source.scenario.ValidatorFaults {

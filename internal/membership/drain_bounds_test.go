@@ -1,0 +1,38 @@
+package membership_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+)
+
+// The expected values are those of docs/protocol.md.
+func TestDrainBounds(t *testing.T) {
+	for name, test := range map[string]struct {
+		parameterCount, maskLayerCount int
+		validatorMbit, memberMbit      uint32
+		expected                       time.Duration
+	}{
+		"small model":             {1000, 1, 0, 0, 19 * time.Second},
+		"5 million":               {5e6, 1, 0, 0, 26 * time.Second},
+		"5 million on 1 Gbit/s":   {5e6, 1, 1000, 1000, 19 * time.Second},
+		"two mask layers":         {5e6, 2, 0, 0, 65 * time.Second},
+		"100 million":             {100e6, 1, 0, 0, 335 * time.Second},
+		"member on 30 Mbit/s":     {100e6, 1, 0, 30, 1077 * time.Second},
+		"validators on 30 Mbit/s": {100e6, 1, 30, 1000, 1094 * time.Second},
+	} {
+		hospitals := slices.Repeat([]membership.Hospital{{Quota: 40, LinkMbitPerSecond: test.validatorMbit}}, 60)
+		hospitals = append(hospitals, membership.Hospital{Quota: 40, LinkMbitPerSecond: test.memberMbit, IsMember: true})
+		settings := membership.GetDefaultSettings(membership.PrivacyExact)
+		settings.MaskLayerCount = test.maskLayerCount
+		bounds := membership.NewDrainBounds(hospitals, &settings, test.parameterCount)
+		if actual := bounds.GetUploadBound(&hospitals[60]).Round(time.Second); actual != test.expected {
+			t.Errorf("%s: the bound of the uploads is %v, expected %v", name, actual, test.expected)
+		}
+		if actual := bounds.GetCheckInBound(&hospitals[60], 40); actual != 19*time.Second {
+			t.Errorf("%s: the bound of check-in is %v, expected 19s", name, actual)
+		}
+	}
+}
