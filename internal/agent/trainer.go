@@ -45,7 +45,7 @@ func (task task) readTrainedFile(reader io.Reader, sizeBytes int64) ([]byte, err
 		return nil, errors.New("the update has no Content-Length")
 	}
 	if limit := 4*int64(len(task.model)) + 1<<20; sizeBytes > limit {
-		return nil, fmt.Errorf("%w: it has %d bytes, expected at most %d for a model of %d bytes",
+		return nil, fmt.Errorf("%w: it has %d bytes, expected at most %d for a model of %d bytes (omit tied copies)",
 			errFileTooLarge, sizeBytes, limit, len(task.model))
 	}
 	trained := make([]byte, sizeBytes)

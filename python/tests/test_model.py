@@ -2,10 +2,11 @@ import json
 from pathlib import Path
 from typing import Any
 
-import fedledger
 import numpy as np
 import pytest
 import safetensors.numpy
+
+import fedledger
 from fedledger._format import NUMPY_DTYPES, StoredTensor, parse_file
 from fedledger._model import convert_trained_tensors, copy_to_arrays
 from file_task import create_task
