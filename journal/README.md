@@ -331,6 +331,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Faulty validators made a member's `model list` fail](bug-model-list-with-body.md) | |
 | [An open model proposal kept its approvers busy](bug-model-proposal-cost.md) | |
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
+| [The dashboard, the alerts and the statement misled operators](bug-monitoring-misled-operators.md) | |
 | [A moved standby kept its old port](bug-moved-standby-kept-its-port.md) | |
 | [Two exemptions from the noise leaked](bug-noise-exemptions-leaked.md) | |
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |

@@ -31,6 +31,19 @@ type outageTracker struct {
 	// ongoing is the last of outages, or nil.
 	ongoing  *outage
 	duration time.Duration
+	// settledAt ends the retries after an outage that preceded the round.
+	settledAt time.Time
+}
+
+// openRound takes a restart or a snapshot, after which the round does not follow the previous one, for an outage.
+func (tracker *outageTracker) openRound(now time.Time, followsPrevious bool) {
+	settledAt := tracker.settledAt
+	if !followsPrevious {
+		settledAt = now.Add(retryDuration)
+	} else if count := len(tracker.outages); count > 0 {
+		settledAt = tracker.outages[count-1].end.Add(retryDuration)
+	}
+	*tracker = outageTracker{settledAt: settledAt}
 }
 
 // WatchQuorum runs several times a second, unless the process is suspended.
@@ -122,6 +135,7 @@ func (recorder *Recorder) addSilentHospitals(contactTimes []time.Time, since tim
 
 // measureWait returns the time from start to end without the outages and the retries after them.
 func (tracker *outageTracker) measureWait(start, end time.Time) (duration time.Duration) {
+	start = getLater(start, tracker.settledAt)
 	for _, outage := range tracker.outages {
 		duration += max(0, min(end.Sub(start), outage.start.Sub(start)))
 		start = getLater(start, outage.end.Add(retryDuration))

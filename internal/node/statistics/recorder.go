@@ -104,10 +104,13 @@ func (recorder *Recorder) OpenRound(state *round.State) {
 	for _, count := range state.Directory.GetEligibleCounts() {
 		opened.EligibleCount += count
 	}
+	previousRound := uint64(0)
 	// The first round opens before the ledger starts, when all its counters are 0.
 	if recorder.state != nil {
 		opened.firstLedgerStatus = recorder.config.GetLedgerStatus()
+		previousRound = recorder.state.Domain.Round
 	}
+	recorder.outages.openRound(opened.OpenedAt, opened.Round == previousRound+1)
 	records := slices.DeleteFunc(recorder.records, func(earlier *record) bool { return earlier.result == nil })
 	recorder.records = appendBounded(records, opened, retainedRecordCount)
 	recorder.state = state
@@ -116,7 +119,6 @@ func (recorder *Recorder) OpenRound(state *round.State) {
 	recorder.phase = newPhaseProgress(state)
 	// A snapshot opens a round without a block, and the index of the awaited leader may be from another committee.
 	recorder.blockWait = blockWait{}
-	recorder.outages = outageTracker{}
 	recorder.watchedAt = opened.OpenedAt
 }
 

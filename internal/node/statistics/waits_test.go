@@ -233,3 +233,22 @@ func TestStallWithHeartbeatsBlamesNoHospital(t *testing.T) {
 	waitForRound2(cluster)
 	requireOutage(t, cluster.Validators[1], outageDuration, 0)
 }
+
+func TestRestartedValidatorBlamesNobodyForTheRetriesAfterItsOutage(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.RunRound(cluster.Workstations...)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations[:12]...)
+	restarted := cluster.Validators[1]
+	restarted.Stop()
+	restarted.Start()
+	cluster.RunFor(2 * time.Second)
+	cluster.Upload(cluster.Workstations[12:]...)
+	cluster.WaitUntil("round 3", func() bool { return restarted.Node.GetStatus().Round == 3 })
+	for _, record := range restarted.Node.GetStatus().Rounds {
+		if len(record.Waits) > 0 {
+			t.Errorf("round %d has the waits %v, expected none", record.Round, record.Waits)
+		}
+	}
+}
