@@ -2,8 +2,11 @@ package workstation
 
 import (
 	"context"
+	"time"
 
+	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
 )
 
 // findBaseModel returns the model of an earlier round if its unchanged tensors are worth reusing, or else nil.
@@ -18,6 +21,19 @@ func (round *Round) findBaseModel() []byte {
 		return nil
 	}
 	return base
+}
+
+// watchDownload returns a context whose calls report their progress to download.
+func (attempt *attempt) watchDownload(ctx context.Context, download *failover.Download) context.Context {
+	return transport.WithProgressHandler(ctx, func(progress transport.Progress) {
+		attempt.client.pool.reportEvent(func(now time.Time) {
+			if progress == transport.ProgressBody {
+				download.RecordBodyStart(now, attempt.state)
+			} else {
+				download.RecordFetching(now, attempt.state)
+			}
+		})
+	})
 }
 
 // downloadModel gets and verifies the round's model. It takes the kept tensors from base unless that is nil.

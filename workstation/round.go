@@ -153,12 +153,13 @@ func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 		return model, nil
 	}
 	options := operation{
-		name: "get the model", round: round.GetNumber(), stallTimeout: 2 * minStallTimeout,
+		name: "get the model", round: round.GetNumber(), stallTimeout: failover.DownloadTimeout,
 		spread: failover.DownloadSpread,
 	}
+	download := failover.NewDownload(time.Now(), &round.opening.Opening, round.enrollment.Hospital)
 	model, err := runWithFailover(ctx, round.client, options,
 		func(ctx context.Context, attempt *attempt) ([]byte, error) {
-			return round.downloadModel(ctx, attempt, round.findBaseModel())
+			return round.downloadModel(attempt.watchDownload(ctx, download), attempt, round.findBaseModel())
 		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && round.hasMaskedUpdate() {
 		return nil, fmt.Errorf("round %d: validators refuse the model: %s", failure.Round, failure.Reason)

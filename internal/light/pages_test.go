@@ -97,8 +97,9 @@ func TestReadsOfEndedRoundsWaitForCheckInsInTransit(t *testing.T) {
 	fixture.WaitUntil("the page", func() bool { return len(response.Entries) > 0 })
 }
 
-// checkSlowCheckIn needs 2.5 s of a check-in phase of 3 s. If isPageRead, a page is in transit when the round opens.
-func checkSlowCheckIn(t *testing.T, isPageRead bool) error {
+// checkSlowCheckIn needs 2.5 s of a check-in phase of 3 s. Unless pageTime is 0, a page that takes so long is in
+// transit when the round opens.
+func checkSlowCheckIn(t *testing.T, pageTime time.Duration) error {
 	fixture := newFixture(t, func(settings *membership.Settings) {
 		settings.CheckInTimeout = membership.Duration(2 * time.Second)
 		settings.GracePeriod = membership.Duration(time.Second)
@@ -106,7 +107,7 @@ func checkSlowCheckIn(t *testing.T, isPageRead bool) error {
 	fixture.CheckIn(fixture.Workstations...)
 	fixture.Mask(fixture.Workstations...)
 	fixture.Upload(fixture.own...)
-	fixture.limitDownlink(time.Second)
+	fixture.limitDownlink(pageTime)
 	delayAnswer := fixture.Intercept
 	fixture.Intercept = func(envelope *nodetest.Envelope) {
 		delayAnswer(envelope)
@@ -114,12 +115,17 @@ func checkSlowCheckIn(t *testing.T, isPageRead bool) error {
 			envelope.Delay = 2500 * time.Millisecond
 		}
 	}
-	if isPageRead {
+	if pageTime > 0 {
 		fixture.startEntriesRead(0, 1)
 	}
 	fixture.Upload(fixture.others...)
 	fixture.WaitForResult(fixture.others[0])
 	fixture.CheckIn(fixture.others...)
+	// The gateway refuses once it has lagged for 5 s, and a client then asks again.
+	request := protocol.Request{Operation: protocol.GetOpening, Round: 2}
+	for fixture.member.Call(fixture.own[0].Key, request).Refusal != nil {
+		fixture.RunFor(100 * time.Millisecond)
+	}
 	for _, workstation := range fixture.own {
 		workstation.Prepare(fixture.member)
 		workstation.StartCheckIn(fixture.member)
@@ -132,10 +138,9 @@ func checkSlowCheckIn(t *testing.T, isPageRead bool) error {
 }
 
 func TestPageInTransitAtTheOpeningCostsNoCheckIn(t *testing.T) {
-	if err := checkSlowCheckIn(t, false); err != nil {
-		t.Error(err)
-	}
-	if err := checkSlowCheckIn(t, true); err != nil {
-		t.Error(err)
+	for _, pageTime := range []time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second} {
+		if err := checkSlowCheckIn(t, pageTime); err != nil {
+			t.Errorf("pageTime=%v: %v", pageTime, err)
+		}
 	}
 }

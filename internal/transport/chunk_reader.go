@@ -122,6 +122,7 @@ func (reader *chunkReader) beginChunk() error {
 		return err
 	}
 	reader.unframedBytes -= frame.BodyLength
+	reader.mesh.chunkCount.Add(1)
 	chunk := pacing.Chunk{Stamp: *stamp, SizeBytes: frame.BodyLength}
 	reader.inflow.HandleChunk(chunk, int(reader.mesh.ingressBytes.Load()))
 	// A message that waited for its own price would become overdue, and its receiver would decline it.

@@ -175,6 +175,9 @@ func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*pr
 			if err != nil {
 				return nil, err
 			}
+			if frame.BodyLength > 0 {
+				ReportProgress(ctx, ProgressBody)
+			}
 			response.Body, err = client.reader.ReadBody()
 			return response, err
 		}
@@ -183,6 +186,9 @@ func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*pr
 			return nil, err
 		}
 		reportHeartbeat(ctx, heartbeat)
+		if heartbeat.ReceivedCount > 0 {
+			ReportProgress(ctx, ProgressFetching)
+		}
 		nextDelay := min(max(heartbeat.NextDelay, protocol.HeartbeatInterval), MaxHeartbeatDelay)
 		extraDelay = nextDelay - protocol.HeartbeatInterval
 		client.socket.setTimeouts(client.silenceTimeout+extraDelay, 0)

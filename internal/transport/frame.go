@@ -67,7 +67,8 @@ type Heartbeat struct {
 	NextDelay time.Duration
 	// IsUnready tells a client that the gateway is not ready, although it keeps the request.
 	IsUnready bool
-	// ReceivedCount is the number of messages that a validator has read from this connection.
+	// ReceivedCount is the number of messages that a validator has read from this connection. For a client that waits
+	// for a model, it is 1 if the gateway has received chunks from its peers since the last heartbeat.
 	ReceivedCount uint64
 	// Grant is nil if it has not changed.
 	Grant *pacing.Grant

@@ -108,6 +108,7 @@ type Mesh struct {
 	egressBytes   atomic.Uint64
 	// ingressBytes counts what the peers on wideArea have sent.
 	ingressBytes atomic.Int64
+	chunkCount   atomic.Uint64
 	largeAnswers largeAnswers
 }
 

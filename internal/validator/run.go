@@ -180,6 +180,7 @@ func runNode(
 			return openSession(core, key, reserve)
 		},
 		GetEgressBytes: mesh.GetEgressBytes,
+		GetChunkCount:  mesh.GetChunkCount,
 		Timeouts:       server.GetDefaultTimeouts(),
 		TimeoutFactor:  settings.TimeoutFactor,
 	}

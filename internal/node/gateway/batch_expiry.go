@@ -9,7 +9,8 @@ import (
 func (batch *batch) computeExpiry() time.Time {
 	sealer := batch.sealer
 	minTimeout := sealer.TimeoutFactor.Scale(maxLag + sealer.Round.GetEvidenceTime())
-	timeout := sealer.TimeoutFactor.Scale(responseTimeout + sealer.Round.GetEvidenceTime())
+	fingerprintTime := fingerprintTimePerElement * time.Duration(sealer.Round.Layout.ParameterCount)
+	timeout := sealer.TimeoutFactor.Scale(responseTimeout + fingerprintTime + sealer.Round.GetEvidenceTime())
 	expiresAt := batch.extendTimeout(timeout)
 	if batch.isDelayedByFailedMembers() {
 		expiresAt = batch.progressAt.Add(minTimeout)

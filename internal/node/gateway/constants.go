@@ -10,6 +10,8 @@ import (
 const (
 	// responseTimeout is how long a member may leave a commitment unanswered, and validators may refuse a delivery.
 	responseTimeout = 3 * time.Second
+	// fingerprintTimePerElement extends that for a countersignature. It is ten times what the portable kernel takes.
+	fingerprintTimePerElement = 30 * time.Nanosecond
 	// maxLag is how much later than its fastest peers a punctual workstation or validator may be.
 	maxLag = 250 * time.Millisecond
 	// responseTimeFactor is how many times slower than a slow colleague a workstation may be under the same overload.

@@ -103,6 +103,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 	timeouts, startedAt := client.server.Timeouts, time.Now()
 	timer := time.NewTimer(protocol.HeartbeatInterval)
 	defer timer.Stop()
+	chunkCount := client.countChunks(exchange)
 	for {
 		select {
 		case <-ctx.Done():
@@ -134,6 +135,9 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 				delay = transport.MaxHeartbeatDelay
 			}
 			heartbeat := transport.Heartbeat{NextDelay: delay, IsUnready: client.server.isUnready()}
+			previousCount := chunkCount
+			chunkCount = client.countChunks(exchange)
+			heartbeat.ReceivedCount = min(1, chunkCount-previousCount)
 			err := client.connection.Writer.SendHeartbeat(heartbeat)
 			if err != nil {
 				return err
@@ -142,6 +146,14 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			timer.Reset(delay - time.Duration(time.Now().UnixNano())%delay)
 		}
 	}
+}
+
+// countChunks returns 0 unless exchange waits for a model, which the gateway may still be fetching.
+func (client *client) countChunks(exchange *exchange) uint64 {
+	if exchange.operation != protocol.GetArtifact || client.server.GetChunkCount == nil {
+		return 0
+	}
+	return client.server.GetChunkCount()
 }
 
 func writeResponse(writer *transport.FrameWriter, header, body []byte) error {

@@ -7,8 +7,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -244,6 +246,35 @@ func TestHeartbeatsStateReadinessUntilItsReportExpires(t *testing.T) {
 					t.Fatalf("IsUnready is %t at %v after isReady=%t", !expected, time.Since(start), isReady)
 				}
 			}
+		}
+	})
+}
+
+func TestClientThatWaitsForAModelLearnsOfTheGatewaysProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, nil)
+		var chunkCount atomic.Uint64
+		chunkCount.Store(7)
+		fixture.server.GetChunkCount = chunkCount.Load
+		var reports []transport.Progress
+		ctx := transport.WithProgressHandler(t.Context(), func(progress transport.Progress) {
+			reports = append(reports, progress)
+		})
+		go func() {
+			reply := receiveValue(t, fixture.pending)
+			for range 2 {
+				time.Sleep(2 * time.Second)
+				chunkCount.Add(3)
+			}
+			time.Sleep(2 * time.Second)
+			reply(&protocol.Response{Body: []byte("model")})
+		}()
+		fixture.client.SetMaxResponseBodyBytes(len("model"))
+		_, err := fixture.client.Call(ctx, &protocol.Request{Operation: protocol.GetArtifact})
+		requireSuccess(t, err)
+		expected := []transport.Progress{transport.ProgressFetching, transport.ProgressFetching, transport.ProgressBody}
+		if !slices.Equal(reports, expected) {
+			t.Errorf("the reports are %v, expected %v", reports, expected)
 		}
 	})
 }
