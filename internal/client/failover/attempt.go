@@ -19,8 +19,9 @@ type Attempt struct {
 	silentSince time.Time
 	// isOnlyLate is set while a late heartbeat is the only reason for silentSince.
 	isOnlyLate bool
-	// isStartedAsRepeated is the result of IsRepeatedUpload at the start. isAccepted is set by RecordUploadStart.
-	isStartedAsRepeated, isAccepted bool
+	// isStartedAsRepeated is the result of IsRepeatedUpload at the start. isAccepted is set by RecordUploadStart, and
+	// isRefused by RequestProof.
+	isStartedAsRepeated, isAccepted, isRefused bool
 	// isStalled lets another attempt start inside the hospital, and isAbandoned also at another hospital. Advance sets
 	// both. The attempt stays open, because it may still succeed.
 	isStalled, isAbandoned bool

@@ -24,6 +24,7 @@ const (
 // RequestProof is for a driver that has got a final refusal and knows how to verify a proof of it.
 func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) ProofRequest {
 	operation := attempt.operation
+	attempt.isRefused = true
 	if operation.hasRefused[attempt.Gateway.Key] {
 		// No other gateway was usable, so only the proof can settle the operation. It may take until the end of the
 		// round, and the search for others continues meanwhile.

@@ -16,7 +16,7 @@ func (attempt *Attempt) IsRepeatedUpload() bool {
 // the attempt excluded.
 func (operation *Operation) isInProgress(excluded *Attempt) bool {
 	return slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
-		return open != excluded && (open.isAccepted || open.isStalled) &&
+		return open != excluded && !open.isRefused && (open.isAccepted || open.isStalled) &&
 			(open.silentSince.IsZero() || open.mayBePaused())
 	})
 }

@@ -16,11 +16,14 @@ func TestPunctualUploadIsRepeatedUnlessAGatewayWorksOnIt(t *testing.T) {
 		applyFault           func(*Attempt)
 		expected             bool
 	}{
-		"crash":                        {true, true, failAttempt, true},
-		"silence":                      {true, true, silenceAttempt, true},
-		"crash before the upload":      {true, false, failAttempt, true},
-		"silence before the upload":    {true, false, silenceAttempt, true},
-		"no fault":                     {true, true, func(*Attempt) {}, false},
+		"crash":                     {true, true, failAttempt, true},
+		"silence":                   {true, true, silenceAttempt, true},
+		"crash before the upload":   {true, false, failAttempt, true},
+		"silence before the upload": {true, false, silenceAttempt, true},
+		"no fault":                  {true, true, func(*Attempt) {}, false},
+		"refusal that awaits its proof": {true, true, func(attempt *Attempt) {
+			attempt.RequestProof(startTime, protocol.Refusal{Code: protocol.RefusalLate})
+		}, true},
 		"late start":                   {false, false, failAttempt, false},
 		"late start that was accepted": {false, true, failAttempt, true},
 	} {

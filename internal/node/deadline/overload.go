@@ -3,6 +3,7 @@ package deadline
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -38,13 +39,14 @@ func (timer *Timer) updateOverload(elapsed time.Duration) (isPaused bool) {
 	return true
 }
 
-// isWorkWidespread reports whether more than n−q other validators announce work. Otherwise the slow workstations of one
-// hospital would hold the phase open whenever faulty validators withhold their notices.
+// isWorkWidespread reports whether more than n−q other validators announce work while their own hospitals have missing
+// workstations. Otherwise the slow workstations of one hospital, which can upload everywhere, would hold the phase open
+// whenever faulty validators withhold their notices.
 func (timer *Timer) isWorkWidespread() bool {
 	state := timer.state
 	busyCount := 0
-	for _, key := range state.Committee.Keys {
-		if timer.peers.IsConnectedAt(key, timer.updatedAt) &&
+	for index, key := range state.Committee.Keys {
+		if state.CountMissing(identity.HospitalIndex(index)) > 0 && timer.peers.IsConnectedAt(key, timer.updatedAt) &&
 			timer.peers.GetStatus(key).AnnouncesWork(state.Domain.Round, timer.phase) {
 			busyCount++
 		}

@@ -219,3 +219,17 @@ func requireRoundEndsWithin(t *testing.T, cluster *nodetest.Cluster, timeout tim
 		t.Errorf("round=%d after %v, expected 2", round, timeout)
 	}
 }
+
+// Validator 3 withholds its notice, so the close needs that of validator 0, whose workstations are slow.
+func TestRemoteUploadsOfOneSlowHospitalAreNoWidespreadOverload(t *testing.T) {
+	cluster := startSubmitPhase(t, 3)
+	cluster.Upload(cluster.Workstations[3:]...)
+	runUntilLastUploadTime(cluster)
+	cluster.Validators[3].StopAsDrained(1, protocol.PhaseSubmit)
+	for _, validator := range cluster.Validators[1:3] {
+		cluster.Workstations[2].SendUpdate(validator, func(nodetest.Session, *protocol.Response) {})
+	}
+	startSlowUpload(cluster, cluster.Workstations[0], -1)
+	startSlowUpload(cluster, cluster.Workstations[1], 4*time.Second)
+	requireRoundEndsWithin(t, cluster, cluster.GetUploadBound(0))
+}
