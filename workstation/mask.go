@@ -1,6 +1,7 @@
 package workstation
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ func (update *Update) GetClipping() *Clipping { return update.clipping }
 // Mask clips the difference between trained, a safetensors file, and the global model to the round's limits, and
 // masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
 // most. A file that does not match the model or has a value that is not finite gives OutcomeRefused and uses no
-// secret, so a corrected file may follow.
+// secret, so a corrected file may follow. Under the policy "cohort", so does an update that would be clipped.
 func (round *Round) Mask(trained []byte) (*Update, error) {
 	global := round.getCachedModel()
 	if global == nil {
@@ -51,7 +52,7 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	update, err := round.maskBuffer(func(encoded []int32, weight model.Weight) (err error) {
 		encoding := round.participation.GetEncoding()
 		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, rand.Reader)
-		return err
+		return cmp.Or(err, round.checkClipping(clipping))
 	})
 	if err != nil {
 		return nil, err

@@ -138,6 +138,8 @@ func (round *Round) checkEligibility() error {
 	// NewParticipation has found the hospital.
 	hospital := round.opening.Hospitals[membership.FindHospital(round.opening.Hospitals, round.enrollment.Hospital)]
 	switch {
+	case round.CheckPrivacy() != nil:
+		return round.CheckPrivacy()
 	case round.opening.IsPaused:
 		return errors.New("training is paused")
 	case hospital.IsSuspended:

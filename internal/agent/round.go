@@ -159,6 +159,8 @@ func (agent *agent) finishRound(
 // unless the agent is stopping or the disk has failed.
 func (work *participation) contribute() error {
 	switch {
+	case work.round.CheckPrivacy() != nil:
+		return work.newFailure(workstation.OutcomeRefused, work.round.CheckPrivacy().Error())
 	case work.round.IsPaused():
 		return work.newFailure(OutcomeAbsent, "the consortium has paused training")
 	case !work.round.WasCheckInOpen():

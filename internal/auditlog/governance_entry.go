@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 )
 
 // Values of Header.Type for governance.
@@ -20,6 +21,7 @@ const (
 	TypeWorkstation = "workstation"
 	TypeAuditor     = "auditor"
 	TypeStandby     = "standby"
+	TypeAcceptance  = "acceptance"
 )
 
 // MaxEntryBytes is the most that a log tile's entry can hold.
@@ -108,4 +110,11 @@ type Standby struct {
 	Address      string             `json:"address"`
 	LocalAddress string             `json:"local_address,omitempty"`
 	IsRevoked    bool               `json:"revoked,omitempty"`
+}
+
+// Acceptance holds the privacy policy that a hospital has signed. It replaces the hospital's earlier one.
+type Acceptance struct {
+	Header
+	Hospital   string                `json:"hospital"`
+	Acceptance membership.Acceptance `json:"acceptance"`
 }

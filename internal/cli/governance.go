@@ -76,6 +76,9 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 			overview.Round, overview.Epoch, overview.Quorum, len(membership.ListValidators(overview.Hospitals)),
 			overview.IsPaused, overview.Model)
 		fmt.Fprintf(table, "privacy\t%s\n", describePrivacy(overview.Settings.GetPrivacy()))
+		if len(overview.RefusingHospitals) > 0 {
+			fmt.Fprintf(table, "not accepted by\t%q\n", overview.RefusingHospitals)
+		}
 		writeMembers(table, overview.Hospitals, overview.EnrolledSamples, overview.Auditors, &overview.Settings)
 		writeValues(table, "configuration", overview.Configuration)
 		if len(overview.Proposals) > 0 {
@@ -95,6 +98,8 @@ type proposalDescription struct {
 	Digest wire.Digest `json:"digest"`
 	// Privacy states the policy under which the ledger trains if an open proposal is applied.
 	Privacy string `json:"privacy,omitzero"`
+	// Exposure states whose updates an open proposal can expose.
+	Exposure string `json:"exposure,omitzero"`
 	// ManifestDifferences compares the manifest of an open proposal with the current one.
 	ManifestDifferences []string `json:"manifest_differences,omitzero"`
 }
@@ -108,8 +113,13 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		err = fmt.Errorf("proposal %d is %s", id, proposal.Outcome)
 	}
 	description := proposalDescription{Proposal: proposal, Digest: proposal.ComputeDigest()}
-	if proposal.Round == 0 || proposal.Outcome == auditlog.OutcomeApplied && proposal.Change.SetsPrivacy() {
-		description.Privacy = describePrivacy(proposal.Change.GetPrivacy(&overview.Settings))
+	if policy, isSet := proposal.Change.GetPolicy(); isSet {
+		description.Privacy = describePrivacy(policy.Privacy)
+	} else if proposal.Round == 0 {
+		description.Privacy = describePrivacy(overview.Settings.GetPrivacy())
+	}
+	if proposal.Round == 0 {
+		description.Exposure = describeExposure(&proposal.Change, &overview.Settings)
 	}
 	if manifest := proposal.Change.Manifest; manifest != nil {
 		description.ManifestDifferences = manifest.ListDifferences(overview.Manifest)
@@ -119,6 +129,9 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 			id, description.Digest, formatChange(proposal.Change))
 		if description.Privacy != "" {
 			fmt.Fprintf(table, "privacy\t%s\n", description.Privacy)
+		}
+		if description.Exposure != "" {
+			fmt.Fprintf(table, "warning\t%s\n", description.Exposure)
 		}
 		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
 			writeProposedSampleQuota(table, &proposal.Change, overview)

@@ -50,7 +50,7 @@ func newProposeCommand() *cobra.Command {
 			governance.SetSampleQuota, parseChange),
 		newChangeCommand("link-rate NAME MBIT_S", "Change the approved rate of a hospital's link",
 			governance.SetLinkRate, parseChange),
-		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseChange),
+		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettings),
 		newChangeCommand("configuration KEY=VALUE...", "Change what every trainer receives; KEY= removes a key",
 			governance.SetConfiguration, parseChange),
 		newProposeModelCommand(),

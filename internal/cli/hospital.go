@@ -25,7 +25,7 @@ const workstationListHelp = "FILE is CSV with the columns name,public_key,max_sa
 func newHospitalCommand() *cobra.Command {
 	return newGroupCommand("hospital", "Make a hospital's keys and manage its workstations",
 		newHospitalInitCommand(), newHospitalEnrollCommand(), newHospitalRevokeCommand(),
-		newHospitalInviteCommand(), newHospitalWorkstationsCommand())
+		newHospitalInviteCommand(), newHospitalWorkstationsCommand(), newAcceptPrivacyCommand())
 }
 
 func newHospitalInitCommand() *cobra.Command {
@@ -145,6 +145,9 @@ func newHospitalEnrollCommand() *cobra.Command {
 			return nil, 0, err
 		}
 		actions, err = client.PrepareEnrollment(ctx, enrollments, *restoredKeys)
+		if err == nil {
+			err = acceptOnJoining(ctx, command, client)
+		}
 		return actions, len(enrollments), err
 	})
 }

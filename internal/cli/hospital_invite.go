@@ -60,6 +60,9 @@ It never replaces the key of an enrolled workstation.`,
 		if err != nil {
 			return nil, err
 		}
+		if err := acceptOnJoining(ctx, command, client); err != nil {
+			return nil, err
+		}
 		command.PrintErrf("Run this on each workstation:\n  fedledger workstation join %s\n", created.FormatText())
 		if err := server.ServeInvitation(ctx, listener); err != nil {
 			return nil, err

@@ -1,7 +1,111 @@
 package cli
 
-import "tavora.example/fedledger/internal/membership"
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+)
 
 func describePrivacy(privacy membership.Privacy) string {
 	return string(privacy) + ": " + privacy.GetConsequence()
+}
+
+func newAcceptPrivacyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-privacy POLICY",
+		Short: "Sign the weakest privacy policy under which the hospital's workstations take part",
+		Long: "Sign the weakest privacy policy under which the hospital's workstations take part. It replaces the " +
+			"earlier acceptance.\n" + membership.DescribePrivacyChoices() + "\nexact also covers every cohort. " +
+			"cohort covers only the one that 'fedledger governance show' now lists.",
+		Args: cobra.ExactArgs(1),
+	}
+	waits := command.Flags().Bool("wait", false, "return only once the acceptance has taken effect")
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, arguments []string,
+	) (*report, error) {
+		privacy := membership.Privacy(arguments[0])
+		if err := privacy.CheckIsChoice(); err != nil {
+			return nil, err
+		}
+		overview, err := client.GetOverview(ctx)
+		if err != nil {
+			return nil, err
+		}
+		action, err := client.PrepareAcceptance(overview, privacy)
+		if err != nil {
+			return nil, err
+		}
+		outcome, err := client.SubmitAction(ctx, action, nil)
+		if err != nil {
+			return nil, err
+		}
+		if *waits {
+			err = client.WaitForRoundEnd(ctx, outcome.Round)
+		}
+		text := fmt.Sprintf("from round %d on, the hospital accepts privacy=%s",
+			outcome.Round+1, describePrivacy(privacy))
+		if current := overview.Settings.GetPolicy(); !action.Accept.Policy.Covers(current) {
+			text += fmt.Sprintf("\nthe ledger has privacy=%s, so the hospital's workstations take no part until it "+
+				"approves or accepts a voted cohort", current.Privacy)
+		} else if privacy == membership.PrivacyCohort {
+			text += "\nthe cohort is " + overview.Settings.Cohort
+		}
+		return newReport(map[string]any{"privacy": privacy, "from_round": outcome.Round + 1}, "%s", text), err
+	})
+}
+
+// acceptOnJoining precedes each enrollment.
+func acceptOnJoining(ctx context.Context, command *cobra.Command, client *operator.Client) error {
+	privacy, err := client.AcceptOnJoining(ctx)
+	if privacy != "" {
+		fmt.Fprintf(command.ErrOrStderr(), "by joining, the hospital accepts privacy=%s\n", describePrivacy(privacy))
+	}
+	return err
+}
+
+// parseSettings lets privacy=cohort without cohort propose all active workstations, by name.
+func parseSettings(ctx context.Context, draft *proposalDraft, arguments []string) error {
+	if err := parseChange(ctx, draft, arguments); err != nil {
+		return err
+	}
+	_, hasCohort := draft.Settings["cohort"]
+	if hasCohort || draft.Settings["privacy"] != string(membership.PrivacyCohort) {
+		return nil
+	}
+	overview, err := draft.client.GetOverview(ctx)
+	if err == nil {
+		draft.Settings["cohort"] = overview.DefaultCohort
+	}
+	return err
+}
+
+// describeExposure returns how change can expose members of the current cohort, or "".
+func describeExposure(change *governance.Change, settings *membership.Settings) string {
+	policy, isSet := change.GetPolicy()
+	if !isSet || policy == settings.GetPolicy() {
+		return ""
+	}
+	const consequence = "; subtracting a round before this change from one after it can expose their updates"
+	switch {
+	case settings.Privacy != membership.PrivacyCohort && policy.Privacy == membership.PrivacyCohort:
+		return "any earlier rounds had other workstations or other weights" + consequence
+	case settings.Cohort == "":
+		return ""
+	case policy.Privacy != membership.PrivacyCohort:
+		return "the members of the cohort lose its protection, also those whose hospital refuses" + consequence
+	}
+	current := membership.ParseCohort(settings.Cohort)
+	proposed := membership.ParseCohort(change.Settings["cohort"])
+	return fmt.Sprintf("%q leave the cohort, %q join it, and all weights are set again%s",
+		listMissingNames(current, proposed), listMissingNames(proposed, current), consequence)
+}
+
+func listMissingNames(names, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
 }

@@ -50,6 +50,7 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		cmp.Or(status.Hospital, "none: the key is not in this epoch's committee"), status.IsReady, status.Round,
 		status.Phase, status.Epoch,
 		status.Quorum, len(status.Peers), status.LogSize, status.CheckpointSize)
+	fmt.Fprintf(table, "privacy\t%s\n", cmp.Or(status.PrivacyObstacle, status.Privacy))
 	if status.Conflict != "" {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
 	}

@@ -28,7 +28,7 @@ const (
 	maxTextBytes = 1 << 10
 )
 
-// Action is one request of a hospital. Exactly one field is set, apart from ProposalDigest.
+// Action is one request of a hospital. Exactly one field is set, apart from ProposalDigest and a vote's Accept.
 type Action struct {
 	Propose *Motion `cbor:",omitempty"`
 	// Approve and Withdraw are proposal IDs. Only its proposer can withdraw a proposal.
@@ -47,6 +47,9 @@ type Action struct {
 
 	EnrollStandby *StandbyEnrollment `cbor:",omitempty"`
 	RevokeStandby bool               `cbor:",omitempty"`
+
+	// Accept alone replaces the hospital's acceptance. With a vote for that policy, it does once the vote is applied.
+	Accept *membership.Acceptance `cbor:",omitempty"`
 }
 
 // Motion is a change and the agreed time at which it can no longer be applied.
@@ -87,9 +90,8 @@ type Outcome struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
-// Validate checks all of action that does not depend on the state.
-func (action *Action) Validate() error {
-	fieldCount := 0
+// countOperations counts the fields that exclude each other, apart from Accept.
+func (action *Action) countOperations() (fieldCount int) {
 	for _, isSet := range []bool{
 		action.Propose != nil, action.Approve != 0, action.Withdraw != 0, len(action.Enroll) > 0,
 		len(action.Revoke) > 0, action.ShareKey != nil, action.EnrollStandby != nil, action.RevokeStandby,
@@ -98,8 +100,17 @@ func (action *Action) Validate() error {
 			fieldCount++
 		}
 	}
+	return fieldCount
+}
+
+// Validate checks all of action that does not depend on the state.
+func (action *Action) Validate() error {
+	if err := action.validateAcceptance(); err != nil {
+		return err
+	}
+	fieldCount := action.countOperations()
 	switch count := len(action.Enroll) + len(action.Revoke); {
-	case fieldCount != 1:
+	case fieldCount > 1 || fieldCount == 0 && action.Accept == nil:
 		return fmt.Errorf("action sets %d fields, expected 1", fieldCount)
 	case (action.Approve == 0) != (action.ProposalDigest == wire.Digest{}):
 		return fmt.Errorf("action approves proposal %d with digest %v, expected both or neither",

@@ -32,7 +32,13 @@ func (change *Change) applyTo(current *membership.Membership) (*membership.Membe
 	if isUsed && membership.FindHospital(validators, change.Name) >= 0 {
 		return nil, fmt.Errorf("address %q is that of another hospital", change.Address)
 	}
-	return members, members.Validate()
+	if err := members.Validate(); err != nil {
+		return nil, err
+	}
+	if _, setsPolicy := change.GetPolicy(); setsPolicy {
+		return members, members.CheckCohort()
+	}
+	return members, nil
 }
 
 // EditRecords applies change to members in place. The caller validates the result.
@@ -183,6 +189,9 @@ func (action *Action) EditOwnRecords(members *membership.Membership, hospital st
 		if idsByName[workstation.Name] = id; workstation.Hospital == hospital {
 			nameCount++
 		}
+	}
+	if err := action.checkCohortKeys(members, idsByName); err != nil {
+		return err
 	}
 	for _, name := range action.Revoke {
 		id, isFound := idsByName[name]

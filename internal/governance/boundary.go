@@ -143,6 +143,8 @@ func (boundary *Boundary) applyProposal(transition *Transition, proposal *Propos
 	}
 	proposal.Outcome = auditlog.OutcomeApplied
 	transition.StartsEpoch = len(transition.Departed) > 0 || len(next) != len(previous)
+	members.CarryAcceptances(transition.Membership.Settings.GetPolicy())
+	proposal.adoptAcceptances(members)
 	transition.Membership = members
 	if proposal.Change.ReplacesModel() {
 		transition.Replacement = new(proposal.Change)
@@ -171,6 +173,7 @@ func (boundary *Boundary) carryProposals(transition *Transition, undecided []Pro
 
 func (boundary *Boundary) closeProposal(transition *Transition, proposal Proposal) {
 	proposal.Round, proposal.Change.Manifest = boundary.Round, nil
+	proposal.Acceptances = nil
 	closed := transition.State.Closed
 	transition.State.Closed = append(closed[max(0, len(closed)-retainedClosedCount+1):], proposal)
 	transition.Entries = append(transition.Entries, auditlog.Decision{
@@ -213,6 +216,7 @@ func (boundary *Boundary) listChangedRecords(next *membership.Membership) (entri
 	}
 	standbyHeader := boundary.newHeader(auditlog.TypeStandby)
 	entries = append(entries, listChangedStandbys(standbyHeader, current.Hospitals, next.Hospitals)...)
+	entries = append(entries, boundary.listChangedAcceptances(next)...)
 	for id, workstation := range next.Workstations {
 		if id >= len(current.Workstations) || current.Workstations[id] != workstation {
 			entries = append(entries, auditlog.Workstation{

@@ -202,9 +202,13 @@ func (change Change) validateFields() error {
 		change.Manifest = nil
 	}
 	encoding := wire.Encode(change)
+	maxSizeBytes := maxChangeBytes
+	if change.Kind == SetSettings {
+		maxSizeBytes += min(len(change.Settings["cohort"]), membership.MaxCohortBytes)
+	}
 	switch text, stated := change.describeFields(); {
-	case len(encoding) > maxChangeBytes:
-		return fmt.Errorf("change has %d bytes, expected at most %d", len(encoding), maxChangeBytes)
+	case len(encoding) > maxSizeBytes:
+		return fmt.Errorf("change has %d bytes, expected at most %d", len(encoding), maxSizeBytes)
 	case text == "":
 		return fmt.Errorf("change has the unknown kind %q", change.Kind)
 	case !bytes.Equal(encoding, wire.Encode(stated)):

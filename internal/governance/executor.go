@@ -114,6 +114,9 @@ func (executor *Executor) CheckAction(hospital identity.HospitalIndex, action *A
 	if err := action.Validate(); err != nil {
 		return err
 	}
+	if action.Accept != nil && !action.IsVote() {
+		return executor.checkAcceptance(executor.current.Hospitals[hospital], action.Accept)
+	}
 	if !action.IsVote() {
 		_, err := executor.prepareOwnAction(hospital, action)
 		return err
@@ -133,29 +136,44 @@ func (executor *Executor) executeAction(
 	case action.IsVote() && executor.current.Hospitals[hospital].IsMember:
 		return 0, nil, fmt.Errorf("hospital %q is a member, and only hospitals with a validator propose and vote", name)
 	case action.Propose != nil:
-		return executor.openProposal(name, action.Propose)
+		proposalID, entry, err = executor.openProposal(name, action.Propose)
 	case action.Approve != 0:
+		proposalID = action.Approve
 		entry, err = executor.approveProposal(name, action.Approve, action.ProposalDigest)
-		return action.Approve, entry, err
 	case action.Withdraw != 0:
 		return action.Withdraw, nil, executor.withdrawProposal(name, action.Withdraw)
+	case action.Accept != nil:
+		return 0, nil, executor.acceptPolicy(executor.current.Hospitals[hospital], action.Accept)
+	default:
+		return 0, nil, executor.executeOwnAction(hospital, action)
 	}
+	if err == nil {
+		executor.attachAcceptance(proposalID, name, action.Accept)
+	}
+	return proposalID, entry, err
+}
+
+func (executor *Executor) executeOwnAction(hospital identity.HospitalIndex, action *Action) error {
 	edited, err := executor.prepareOwnAction(hospital, action)
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
-	executor.recordReplacedKeys(name, edited)
+	executor.recordReplacedKeys(executor.current.Hospitals[hospital].Name, edited)
 	isChanged := executor.draft.commitExcerpt(edited)
 	if isChanged {
 		executor.next = executor.draft.members
 	}
-	return 0, nil, nil
+	return nil
 }
 
-func (executor *Executor) prepareOwnAction(hospital identity.HospitalIndex, action *Action) (*excerpt, error) {
+func (executor *Executor) openDraft() {
 	if executor.draft == nil {
 		executor.draft = newDraft(executor.current)
 	}
+}
+
+func (executor *Executor) prepareOwnAction(hospital identity.HospitalIndex, action *Action) (*excerpt, error) {
+	executor.openDraft()
 	return executor.draft.prepareAction(executor.current.Hospitals[hospital].Name, action)
 }
 
@@ -252,7 +270,7 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 	overview := &Overview{
 		Round:           executor.round,
 		Quorum:          identity.GetQuorum(members.CountValidators()),
-		IsPaused:        members.IsPaused,
+		IsPaused:        members.IsTrainingPaused(),
 		Settings:        members.Settings,
 		Configuration:   members.Configuration,
 		Hospitals:       members.ResolveSampleQuotas(),
@@ -260,6 +278,10 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		Auditors:        members.Auditors,
 		Proposals:       slices.Concat(executor.state.Closed, executor.state.Open),
 		ReplacedKeys:    executor.state.ReplacedKeys[hospital],
+
+		Acceptance:        executor.next.Acceptances.Get(hospital, members.Settings.GetPolicy()),
+		RefusingHospitals: members.ListRefusingHospitals(),
+		DefaultCohort:     executor.next.GetDefaultCohort(),
 	}
 	if index := membership.FindHospital(members.Hospitals, hospital); index >= 0 {
 		overview.ActionCount = executor.actionCounts[index]
@@ -267,7 +289,9 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 			members.Hospitals[index].IsMember && executor.hasUsedQuota(identity.HospitalIndex(index))
 	}
 	for index := range overview.Proposals {
-		if proposal := &overview.Proposals[index]; proposal.ID != proposalID {
+		proposal := &overview.Proposals[index]
+		proposal.Acceptances = nil
+		if proposal.ID != proposalID {
 			proposal.Change.Manifest = nil
 		}
 	}

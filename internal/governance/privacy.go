@@ -1,17 +1,104 @@
 package governance
 
-import "tavora.example/fedledger/internal/membership"
+import (
+	"errors"
+	"fmt"
 
-// SetsPrivacy reports whether change names a privacy policy.
-func (change *Change) SetsPrivacy() bool {
-	_, isSet := change.Settings["privacy"]
-	return isSet && change.Kind != SetConfiguration
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// GetPolicy returns the policy that change sets, if it names privacy or cohort.
+func (change *Change) GetPolicy() (policy membership.Policy, isSet bool) {
+	privacy, hasPrivacy := change.Settings["privacy"]
+	cohort, hasCohort := change.Settings["cohort"]
+	if change.Kind == SetConfiguration || !hasPrivacy && !hasCohort {
+		return policy, false
+	}
+	if !hasPrivacy {
+		privacy = string(membership.PrivacyCohort)
+	}
+	return membership.NewPolicy(membership.Privacy(privacy), cohort), true
 }
 
-// GetPrivacy returns the policy of a ledger with settings after change.
-func (change *Change) GetPrivacy(settings *membership.Settings) membership.Privacy {
-	if change.SetsPrivacy() {
-		return membership.Privacy(change.Settings["privacy"])
+// validateAcceptance leaves the signature to the workstations: the payload's own signature proves the author.
+func (action *Action) validateAcceptance() error {
+	if action.Accept == nil {
+		return nil
 	}
-	return settings.GetPrivacy()
+	if action.Withdraw != 0 || !action.IsVote() && action.countOperations() > 0 {
+		return errors.New("action has an acceptance, expected that alone or with a proposal or an approval")
+	}
+	return action.Accept.Policy.Privacy.CheckIsChoice()
+}
+
+func (executor *Executor) checkAcceptance(hospital membership.Hospital, acceptance *membership.Acceptance) error {
+	switch previous := executor.next.Acceptances[hospital.Name]; {
+	case acceptance.Key != hospital.Key:
+		return fmt.Errorf("the acceptance has key %v, expected the hospital's key %v", acceptance.Key, hospital.Key)
+	case *acceptance != previous && !acceptance.Supersedes(previous):
+		return fmt.Errorf("the acceptance has sequence %d, expected more than %d",
+			acceptance.Sequence, previous.Sequence)
+	}
+	return nil
+}
+
+// acceptPolicy takes effect when the round ends.
+func (executor *Executor) acceptPolicy(hospital membership.Hospital, acceptance *membership.Acceptance) error {
+	err := executor.checkAcceptance(hospital, acceptance)
+	if err != nil || *acceptance == executor.next.Acceptances[hospital.Name] {
+		return err
+	}
+	executor.openDraft()
+	executor.draft.members.Acceptances = executor.next.Acceptances.Insert(hospital.Name, *acceptance)
+	executor.next = executor.draft.members
+	return nil
+}
+
+// attachAcceptance keeps the acceptance that comes with a vote until proposal id is decided.
+func (executor *Executor) attachAcceptance(id uint64, hospital string, acceptance *membership.Acceptance) {
+	proposal := FindProposal(executor.state.Open, id)
+	if policy, isSet := proposal.Change.GetPolicy(); isSet && acceptance != nil && acceptance.Policy == policy {
+		proposal.Acceptances = proposal.Acceptances.Insert(hospital, *acceptance)
+	}
+}
+
+// adoptAcceptances gives members, the result of proposal, the acceptances of its approvers. A later one stands.
+func (proposal *Proposal) adoptAcceptances(members *membership.Membership) {
+	for _, hospital := range membership.ListValidators(members.Hospitals) {
+		acceptance := proposal.Acceptances[hospital.Name]
+		if acceptance.Key == hospital.Key && acceptance.Supersedes(members.Acceptances[hospital.Name]) {
+			members.Acceptances = members.Acceptances.Insert(hospital.Name, acceptance)
+		}
+	}
+}
+
+// listChangedAcceptances returns an entry for each signed acceptance that is new in next.
+func (boundary *Boundary) listChangedAcceptances(next *membership.Membership) (entries []any) {
+	for _, hospital := range next.Hospitals {
+		acceptance := next.Acceptances[hospital.Name]
+		if acceptance.IsSigned() && acceptance != boundary.Current.Acceptances[hospital.Name] {
+			entries = append(entries, auditlog.Acceptance{
+				Header: boundary.newHeader(auditlog.TypeAcceptance), Hospital: hospital.Name, Acceptance: acceptance,
+			})
+		}
+	}
+	return entries
+}
+
+// checkCohortKeys refuses a new key for a member of the cohort. Another machine under its name would change the set
+// of updates in the sum without a vote.
+func (action *Action) checkCohortKeys(members *membership.Membership, idsByName map[string]int) error {
+	if members.Settings.Privacy != membership.PrivacyCohort {
+		return nil
+	}
+	isInCohort := members.Settings.NewCohortFilter()
+	for _, enrollment := range action.Enroll {
+		id, isFound := idsByName[enrollment.Name]
+		if isFound && isInCohort(enrollment.Name) && members.Workstations[id].Key != enrollment.Key {
+			return fmt.Errorf("workstation %q is in the cohort, so its key cannot change; enroll the new key under "+
+				"another name, and propose a cohort with that name", enrollment.Name)
+		}
+	}
+	return nil
 }

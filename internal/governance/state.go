@@ -45,6 +45,8 @@ type Proposal struct {
 	Motion
 	// Approvers holds names of current hospitals, in order of approval.
 	Approvers []string `json:"approvers"`
+	// Acceptances holds those that approvers of an open proposal for a privacy policy have signed.
+	Acceptances membership.Acceptances `json:"-" cbor:"acceptances,omitempty"`
 	// Outcome is that of an auditlog.Decision, or empty. Round is the one after which the proposal was closed.
 	Outcome string `json:"outcome,omitempty"`
 	Reason  string `json:"reason,omitempty"`
@@ -100,6 +102,12 @@ type Overview struct {
 	ActionCount int `json:"-" cbor:"action_count,omitempty"`
 	// IsActionLimitReached reports that Round executes no further action of the operator's hospital.
 	IsActionLimitReached bool `json:"-" cbor:"action_limit_reached,omitempty"`
+	// Acceptance is that of the operator's hospital in the next round, unless a vote then replaces it.
+	Acceptance membership.Acceptance `json:"acceptance"`
+	// RefusingHospitals lists those that have not accepted the privacy policy.
+	RefusingHospitals []string `json:"refusing_hospitals,omitempty"`
+	// DefaultCohort is the result of Membership.GetDefaultCohort.
+	DefaultCohort string `json:"-" cbor:"default_cohort,omitempty"`
 	// Proposals holds the latest closed proposals, then the open ones.
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.

@@ -143,6 +143,8 @@ func (light *Node) GetStatus() *protocol.Status {
 		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name
 		status.IsStandby = self.IsStandby()
 	}
+	status.Privacy = string(context.Membership.Settings.GetPrivacy())
+	status.PrivacyObstacle = context.Membership.DescribePrivacyObstacle(status.Hospital)
 	if isUp, isKnown := light.history.participations.GetStandbyState(context.Committee); isKnown && light.hasStandby() {
 		status.MemberStandby = &protocol.StandbyHealth{}
 		if isUp {

@@ -53,7 +53,10 @@ func (charter *Charter) Validate() error {
 	if err := ValidateName(charter.Name); err != nil {
 		return fmt.Errorf("consortium %w", err)
 	}
-	return charter.Membership.Validate()
+	if err := charter.Membership.Validate(); err != nil {
+		return err
+	}
+	return charter.validatePolicy()
 }
 
 // GetCommittee returns the validators of the first epoch.

@@ -88,6 +88,8 @@ type Directory struct {
 	gatewaysByKey   map[identity.PublicKey]identity.GatewayIndex
 	hospitalIndexes []int // by workstation ID; -1 if the workstation cannot take part
 	eligibleCounts  []int // by hospital index
+	// activeCounts is eligibleCounts with the workstations of the hospitals that refuse the privacy policy.
+	activeCounts []int
 }
 
 // NewDirectory indexes membership.
@@ -98,18 +100,28 @@ func NewDirectory(membership *Membership) *Directory {
 		gatewaysByKey:   indexGateways(membership.Hospitals),
 		hospitalIndexes: slices.Repeat([]int{-1}, len(membership.Workstations)),
 		eligibleCounts:  make([]int, len(membership.Hospitals)),
+		activeCounts:    make([]int, len(membership.Hospitals)),
 	}
 	indexesByName := map[string]int{}
 	for index, hospital := range membership.Hospitals {
 		indexesByName[hospital.Name] = index
 	}
+	isRefusing := make([]bool, len(membership.Hospitals))
+	for _, name := range membership.ListRefusingHospitals() {
+		isRefusing[indexesByName[name]] = true
+	}
+	isInCohort := membership.Settings.NewCohortFilter()
 	for id, workstation := range membership.Workstations {
 		index, isListed := indexesByName[workstation.Hospital]
 		if !isListed || workstation.IsRevoked {
 			continue
 		}
 		directory.idsByKey[workstation.Key] = uint32(id)
-		if !membership.Hospitals[index].IsSuspended && !membership.IsPaused {
+		if membership.Hospitals[index].IsSuspended || membership.IsTrainingPaused() || !isInCohort(workstation.Name) {
+			continue
+		}
+		directory.activeCounts[index]++
+		if !isRefusing[index] {
 			directory.hospitalIndexes[id] = index
 			directory.eligibleCounts[index]++
 		}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -82,6 +83,21 @@ func (settings *Settings) checkPrivacyValues(values map[string]string) error {
 	return nil
 }
 
+// validatePolicy requires that a charter has a policy if, and only if, its version has policies.
+func (charter *Charter) validatePolicy() error {
+	const firstVersion = 5
+	members := &charter.Membership
+	switch {
+	case len(members.Acceptances) > 0:
+		return errors.New("the charter has acceptances, expected none, because the founders accept by signing it")
+	case charter.Version >= firstVersion:
+		return cmp.Or(members.Settings.Privacy.CheckIsChoice(), members.CheckCohort())
+	case members.Settings.Privacy != "" || members.Settings.Cohort != "":
+		return fmt.Errorf("privacy or cohort is set in version %d, expected version %d", charter.Version, firstVersion)
+	}
+	return nil
+}
+
 func (settings *Settings) validatePrivacy() error {
 	switch {
 	case settings.isBeforePrivacyPolicies():
@@ -89,11 +105,8 @@ func (settings *Settings) validatePrivacy() error {
 	case settings.NoiseRatio != nil:
 		return errors.New("noise_ratio is set beside privacy, which replaces it")
 	case settings.Privacy == PrivacyUndecided:
-		return nil
-	case settings.Privacy == PrivacyCohort && settings.NormLimit == 0:
-		return errors.New("privacy=cohort requires norm_limit, because an adaptive limit would clip an update by a " +
-			"factor that hospitals can move")
+		return settings.validateCohort()
 	default:
-		return settings.Privacy.CheckIsChoice()
+		return cmp.Or(settings.Privacy.CheckIsChoice(), settings.validateCohort())
 	}
 }

@@ -44,6 +44,8 @@ type Settings struct {
 	StatisticsLimit float64 `json:"statistics_limit,omitempty"`
 	// Privacy has no default, because no policy is both accurate and safe for every consortium.
 	Privacy Privacy `json:"privacy,omitempty"`
+	// Cohort is the result of FormatCohort under PrivacyCohort, and else empty.
+	Cohort string `json:"cohort,omitempty"`
 	// NoiseRatio is the setting that Privacy replaced, or nil for its default. Its target is never modified.
 	NoiseRatio *float64 `json:"noise_ratio,omitempty"`
 	// Metrics declares what trainers report about the global model, as NAME:WORST:BEST separated by commas.

@@ -15,6 +15,13 @@ type Study struct {
 	PinnedModels []wire.Digest `json:"pinned_models,omitempty"`
 	// Configuration reaches every trainer.
 	Configuration Configuration `json:"configuration,omitempty"`
+	// Acceptances holds what the hospitals have accepted of Settings.GetPolicy.
+	Acceptances Acceptances `json:"acceptances,omitempty"`
+}
+
+// IsTrainingPaused reports a pause by a vote, or for lack of a privacy policy.
+func (study *Study) IsTrainingPaused() bool {
+	return study.IsPaused || study.Settings.Privacy == PrivacyUndecided
 }
 
 // NewStudy returns a study of manifest with the default settings and PrivacyExact.

@@ -16,17 +16,22 @@ const MinSurvivorCount = 2
 // A hospital needs no vote to revoke its workstations or to be convicted. Each sum below is therefore the largest that
 // any f hospitals would give with their revoked and suspended workstations, up to the quota that a quorum has set.
 // Restoring more than f would let ordinary replacements raise the minimum above the enrollment.
+//
+// A refusal of the privacy policy lowers nothing, because any number of members refuse without acting.
 func (directory *Directory) ComputeMinSurvivorCount() int {
 	nameCounts := map[string]int{}
+	isInCohort := directory.membership.Settings.NewCohortFilter()
 	for _, workstation := range directory.membership.Workstations {
-		nameCounts[workstation.Hospital]++
+		if isInCohort(workstation.Name) {
+			nameCounts[workstation.Hospital]++
+		}
 	}
-	restoredCounts := make([]int, len(directory.eligibleCounts))
+	restoredCounts := make([]int, len(directory.activeCounts))
 	for index, hospital := range directory.membership.Hospitals {
-		restoredCounts[index] = max(directory.eligibleCounts[index], min(nameCounts[hospital.Name], hospital.Quota))
+		restoredCounts[index] = max(directory.activeCounts[index], min(nameCounts[hospital.Name], hospital.Quota))
 	}
 	members := directory.membership
-	return members.Settings.ComputeMinSurvivorCount(members.CountValidators(), directory.eligibleCounts, restoredCounts)
+	return members.Settings.ComputeMinSurvivorCount(members.CountValidators(), directory.activeCounts, restoredCounts)
 }
 
 // ComputeMinSurvivorCount returns that minimum for hospitals with eligibleCounts workstations, of which any f may have

@@ -38,6 +38,7 @@ func (settings *Settings) indexFields() map[string]reflect.Value {
 	}
 	if settings.isBeforePrivacyPolicies() {
 		delete(fields, "privacy")
+		delete(fields, "cohort")
 	} else {
 		delete(fields, "noise_ratio")
 	}
@@ -54,6 +55,9 @@ func (settings *Settings) Update(values map[string]string) error {
 	// The algorithms' learning rates have different units, so one does not carry over to another algorithm.
 	if algorithm, isSet := values["server_optimizer"]; isSet && algorithm != examples["server_optimizer"] {
 		settings.ServerLearningRate = 0
+	}
+	if _, isSet := values["privacy"]; isSet {
+		settings.Cohort = ""
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		field, isKnown := fields[name]

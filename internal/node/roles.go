@@ -214,7 +214,8 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() {
 		return false
 	}
-	isPausedRoundOver := state.Study.IsPaused && manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
+	isPausedRoundOver := state.Study.IsTrainingPaused() &&
+		manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
 	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
 		return len(state.CheckIns) > 0
 	}

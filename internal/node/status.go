@@ -65,6 +65,8 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context, node.self)
 	status.IsKeyRejected = node.peers.IsKeyRejected(state.Committee)
+	status.Privacy = string(state.Study.Settings.GetPrivacy())
+	status.PrivacyObstacle = state.Study.DescribePrivacyObstacle(status.Hospital)
 	status.HasLostLedger = node.firstStart.hasLostLedger
 	status.AwaitedHospitals = node.listAwaitedHospitals()
 	status.IsBlockMissing = node.ledger.IsBlockMissing()

@@ -25,7 +25,8 @@ type Opening struct {
 	Configuration     membership.Configuration `cbor:",omitempty"`
 	Evaluation        EvaluationSummary        `cbor:",omitzero"`
 	// EnrollmentDigests is the result of membership.ComputeEnrollmentDigests. It is empty before protocol 4.
-	EnrollmentDigests []uint64 `cbor:",omitempty"`
+	EnrollmentDigests []uint64               `cbor:",omitempty"`
+	Acceptances       membership.Acceptances `cbor:",omitempty"`
 }
 
 // GetEnrollmentDigest returns the digest of the enrollments of hospital, or 0 if the opening has none.
@@ -87,11 +88,15 @@ type Roster struct {
 	// WeightFloor is the weight of the positions in RaisedMembers, whose sample counts are below it.
 	WeightFloor   uint32 `cbor:",omitempty"`
 	RaisedMembers Bitmap `cbor:",omitempty"`
+	// FrozenWeights is parallel to Members after a cohort's first release, and then replaces the sample counts.
+	FrozenWeights []uint32 `cbor:",omitempty"`
 }
 
 // GetWeight returns the weight of the member at position, which checked in with sampleCount, and the roster's total.
 func (roster *Roster) GetWeight(position int, sampleCount uint32) model.Weight {
-	if roster.RaisedMembers.IsSet(position) {
+	if position < len(roster.FrozenWeights) {
+		sampleCount = roster.FrozenWeights[position]
+	} else if roster.RaisedMembers.IsSet(position) {
 		sampleCount = roster.WeightFloor
 	}
 	return model.Weight{SampleCount: uint64(min(sampleCount, roster.WeightCap)), TotalSampleCount: roster.TotalWeight}

@@ -55,6 +55,9 @@ type Status struct {
 	MemberStandby *StandbyHealth `json:"member_standby,omitempty"`
 	// Conflict is empty unless the validator has halted because the ledger has two certified histories.
 	Conflict string `json:"conflict,omitempty"`
+	// Privacy is the policy. PrivacyObstacle says why it keeps all workstations of Hospital out of rounds, if it does.
+	Privacy         string `json:"privacy,omitempty"`
+	PrivacyObstacle string `json:"privacy_obstacle,omitempty"`
 	// ConfirmedEpoch is the latest epoch that the validator knows, also while it catches up. It is 0 if the validator
 	// has halted, or if it has been out of contact and still waits for its peers to prove later ones.
 	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`

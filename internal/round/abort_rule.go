@@ -15,6 +15,9 @@ const coverMargin = 8
 // checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
 // remains without any f must have enough survivors, enough of comparable weight, and no part that they could unmask.
 func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, action string) error {
+	if err := state.checkCohortIsComplete(roster, isSurvivor, action); err != nil {
+		return err
+	}
 	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
 	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
 	survivorCount := roster.countOutsideLargestHospitals(func(position int) bool { return isSurvivor[position] })
@@ -64,7 +67,7 @@ func (context *Context) HasEnoughWorkstations() bool {
 	validatorCount := len(context.Committee.Keys)
 	counts := slices.Clone(context.Directory.GetEligibleCounts())
 	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
-	return len(counts) > context.Study.Settings.GetMinNeighborHospitals(validatorCount) &&
+	return context.isCohortEligible() && len(counts) > context.Study.Settings.GetMinNeighborHospitals(validatorCount) &&
 		membership.SumWithoutLargest(counts, identity.GetFaultLimit(validatorCount)) >=
 			context.Directory.ComputeMinSurvivorCount()
 }

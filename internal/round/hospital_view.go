@@ -29,7 +29,7 @@ func NewHospitalView(opening *protocol.Opening, hospital identity.HospitalIndex,
 		Hospitals: opening.Hospitals, Auditors: enrollment.Auditors,
 		Study: membership.Study{
 			Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused,
-			Configuration: opening.Configuration,
+			Configuration: opening.Configuration, Acceptances: opening.Acceptances,
 		},
 	}
 	if count := len(enrollment.IDs); count > 0 {

@@ -44,6 +44,7 @@ func (state *State) migrateBlock(block *protocol.FinalizedBlock) (entries [][]by
 	}
 	if next != nil && next.Version == SnapshotVersion {
 		next.Membership.Settings.UpgradeRemoteBatchLimit()
+		next.Membership.UpgradePrivacy(&state.Study.Settings)
 	}
 	return entries, next
 }

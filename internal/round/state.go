@@ -116,7 +116,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	models := snapshot.ListModels()
 	opening := protocol.Opening{
 		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
-		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsPaused, NormLevels: snapshot.NormLevels,
+		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsTrainingPaused(),
+		NormLevels:        snapshot.NormLevels,
+		Acceptances:       members.Acceptances,
 		AppliedRoundCount: models[len(models)-1].AppliedRoundCount,
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,

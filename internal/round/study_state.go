@@ -18,6 +18,8 @@ type StudyState struct {
 	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
 	OptimizerState wire.Digest                `cbor:",omitzero"`
 	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
+	// FrozenWeights has an element for each cohort that has had a release.
+	FrozenWeights []FrozenWeights `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

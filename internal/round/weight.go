@@ -39,9 +39,19 @@ func (roster *Roster) sumWeights(isSelected []bool) model.Weight {
 	return sum
 }
 
-// assignWeights sets all fields of the weights. The cap's reference is the largest sample count that the minimum of
-// survivors reaches outside any f hospitals. That many honest members reach it, so inflated claims cannot raise it.
+// assignWeights sets all fields of the weights.
 func (roster *Roster) assignWeights(context *Context) {
+	if !roster.restoreFrozenWeights(context) {
+		roster.capWeights(context)
+	}
+	for position := range roster.Members {
+		roster.TotalWeight += roster.GetMemberWeight(position).SampleCount
+	}
+}
+
+// capWeights takes as the cap's reference the largest sample count that the minimum of survivors reaches outside any f
+// hospitals. That many honest members reach it, so inflated claims cannot raise it.
+func (roster *Roster) capWeights(context *Context) {
 	minSurvivorCount := context.Directory.ComputeMinSurvivorCount()
 	weightCapRatio := context.Study.Settings.GetWeightCapRatio()
 	reference := sort.Search(membership.MaxSampleCount, func(sampleCount int) bool {
@@ -52,8 +62,5 @@ func (roster *Roster) assignWeights(context *Context) {
 	roster.WeightCap = uint32(min(uint64(weightCapRatio)*uint64(reference), math.MaxUint32))
 	if !context.Snapshot.IsProtocol3() {
 		roster.raiseWeights(minSurvivorCount, weightCapRatio)
-	}
-	for position := range roster.Members {
-		roster.TotalWeight += roster.GetMemberWeight(position).SampleCount
 	}
 }

@@ -23,7 +23,7 @@ import (
 // minValidatorCount is the smallest consortium that tolerates a faulty validator.
 const minValidatorCount = 4
 
-// demoPrivacy is the only policy that trains with the demo's dropouts.
+// demoPrivacy is the policy unless Options.Settings names another.
 const demoPrivacy = membership.PrivacyExact
 
 // Options describes a demo.

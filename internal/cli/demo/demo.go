@@ -32,7 +32,7 @@ func Run(ctx context.Context, options Options, output, progressOutput io.Writer)
 	}
 	fmt.Fprintf(output, "Dropouts in each round: %d. They check in and then stay silent, so uploads end at their "+
 		"deadline, after %v.\n",
-		countDropouts(options.WorkstationCount), submitTimeout)
+		options.countDropouts(options.WorkstationCount), submitTimeout)
 	timeoutFactor := computeTimeoutFactor(submitTimeout)
 	if timeoutFactor > 1 {
 		fmt.Fprintf(output, "The validators share too few cores for their default timeouts, so they run with "+

@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/localcluster"
 	"tavora.example/fedledger/internal/cli/synthetic"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -41,7 +42,11 @@ type member struct {
 	isDropout, isMalicious, isCredited bool
 }
 
-func countDropouts(workstationCount int) int {
+// countDropouts returns 0 for a cohort, whose rounds a dropout would abort.
+func (options Options) countDropouts(workstationCount int) int {
+	if options.Settings["privacy"] == string(membership.PrivacyCohort) {
+		return 0
+	}
 	return int(math.Round(dropoutFraction * float64(workstationCount)))
 }
 
@@ -93,7 +98,7 @@ func (fleet *fleet) runRound(ctx context.Context, number uint64) (*roundRecord, 
 	}
 	for rank, index := range random.Perm(honestCount) {
 		fleet.members[index].isMalicious = false
-		fleet.members[index].isDropout = rank < countDropouts(memberCount)
+		fleet.members[index].isDropout = rank < fleet.options.countDropouts(memberCount)
 	}
 	seed := random.Uint64()
 	for _, step := range []step{

@@ -99,6 +99,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	if local.status != nil {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
 		findings = append(findings, checkResources(local.status)...)
+		findings = append(findings, checkPrivacy(local.status)...)
 		findings = append(findings, checkLinkRate(local.status, local.hospitals)...)
 	}
 	validators := auditlog.ListEpochValidators(local.hospitals)

@@ -53,13 +53,16 @@ func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error
 		members.Workstations = append(members.Workstations, request.Workstations...)
 	}
 	members.Hospitals = slices.Concat(members.Hospitals, memberHospitals)
+	if members.Settings.Privacy == membership.PrivacyCohort && members.Settings.Cohort == "" {
+		members.Settings.Cohort = members.GetDefaultCohort()
+	}
 	draft := &membership.Genesis{Charter: membership.Charter{
 		Version:           membership.GenesisVersion,
 		Name:              terms.Name,
 		FoundedUnixMillis: terms.FoundedAt.UnixMilli(),
 		Membership:        members,
 	}}
-	if err := cmp.Or(terms.Settings.Privacy.CheckIsChoice(), draft.Validate()); err != nil {
+	if err := draft.Validate(); err != nil {
 		return nil, err
 	}
 	for _, hospital := range members.Hospitals {

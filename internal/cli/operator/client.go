@@ -129,7 +129,9 @@ func (client *Client) GetOverview(ctx context.Context) (*governance.Overview, er
 
 func (client *Client) getOverview(ctx context.Context, proposalID uint64) (*governance.Overview, error) {
 	request := protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}
-	response, err := client.sendRequest(ctx, request, nil)
+	response, err := retryDuringStartup(ctx, func() (*protocol.Response, error) {
+		return client.sendRequest(ctx, request, nil)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +155,10 @@ func (client *Client) SubmitAction(
 		return nil, err
 	}
 	if err := client.checkAddresses(ctx, action); err != nil {
+		return nil, err
+	}
+	action, err := client.attachAcceptance(ctx, action)
+	if err != nil {
 		return nil, err
 	}
 	if client.OnActionLimit != nil {

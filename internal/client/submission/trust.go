@@ -32,6 +32,8 @@ type Trust struct {
 	formerAddresses []auditlog.EpochValidator
 	// longestCheckpoint is the longest among those of the entries that this process has verified.
 	longestCheckpoint string
+	// acceptance is what CheckAcceptance has pinned. Its Key is zero before the first call.
+	acceptance membership.Acceptance
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
 }

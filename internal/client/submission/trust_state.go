@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -37,6 +38,7 @@ type trustState struct {
 	Opening        auditlog.Proof            `json:"opening,omitzero"`
 
 	FormerAddresses []auditlog.EpochValidator `json:"former_addresses,omitempty"`
+	Acceptance      membership.Acceptance     `json:"acceptance,omitzero"`
 }
 
 // pinnedReceipt is a checkpoint that covers a receipt, and which every later checkpoint must extend.
@@ -67,6 +69,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), Receipt: trust.receipt,
 		Standbys: trust.standbys, Opening: trust.opening.proof, FormerAddresses: trust.formerAddresses,
+		Acceptance: trust.acceptance,
 	})), trust.revision
 }
 
@@ -107,6 +110,7 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	defer trust.mutex.Unlock()
 	trust.receipt = state.Receipt
 	trust.standbys = state.Standbys
+	trust.acceptance = state.Acceptance
 	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)
 	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators

@@ -88,7 +88,7 @@ func NewParticipation(state *round.State) Participation {
 	}
 	hasEndedForChange := state.Result != nil && round.HasEndedForChange(state.Result.AbortReason)
 	participation := Participation{
-		Round: state.Domain.Round, IsIdle: members.IsPaused || hasEndedForChange, States: states,
+		Round: state.Domain.Round, IsIdle: members.IsTrainingPaused() || hasEndedForChange, States: states,
 		StandbyCreditCounts: countStandbyCredits(state),
 	}
 	if state.Result != nil {

@@ -203,7 +203,26 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 		}
 	}
 	checkGovernance(t, first, entries)
+	choosePolicy(t, cluster)
 	cluster.RunRound(cluster.Workstations[1:12]...)
+}
+
+// choosePolicy requires the pause of a ledger that added noise, and ends it.
+func choosePolicy(t *testing.T, cluster *nodetest.Cluster) {
+	status := cluster.Validators[0].Node.GetStatus()
+	if status.Privacy != "undecided" || !cluster.Validators[0].Node.Inspect().HasTooFewWorkstations {
+		t.Fatalf("the status is %+v, expected an undecided policy and no eligible workstation", status)
+	}
+	policy := membership.Policy{Privacy: membership.PrivacyExact}
+	for _, validator := range cluster.Validators[:4] {
+		acceptance := membership.SignAcceptance(validator.Key, cluster.Committee.Ledger, policy, 1)
+		validator.SubmitAction(&governance.Action{Accept: acceptance})
+	}
+	settings := map[string]string{"privacy": "exact"}
+	cluster.ApproveChange(governance.Change{Kind: governance.SetSettings, Settings: settings})
+	cluster.WaitForAll("the policy", func(validator *nodetest.Validator) bool {
+		return validator.Index >= 4 || validator.Node.GetStatus().PrivacyObstacle == ""
+	})
 }
 
 // checkInterruptedRound requires that a round with a roster fails with its credits, and that one before the recorded

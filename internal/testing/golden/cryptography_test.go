@@ -40,6 +40,7 @@ func addDigests(vectors golden.Vectors) {
 	vectors["hash/clipped-contribution"] = protocol.AddClippingFlag(domain, firstDigest, true)
 	vectors["hash/contribution"] = protocol.ComputeContributionDigest(domain, 7, firstDigest, secondDigest)
 	vectors["hash/genesis"] = golden.NewSample[membership.Charter]().ComputeLedgerID()
+	vectors["hash/privacy-acceptance"] = golden.NewSample[membership.Acceptance]().ComputeDigest(wire.Digest{1})
 	vectors["hash/governance-proposal"] = golden.NewSample[governance.Proposal]().ComputeDigest()
 	vectors["hash/manifest"] = golden.NewSample[protocol.BatchManifest]().ComputeDigest(domain)
 	vectors["hash/payload"] = golden.NewSample[protocol.Payload]().ComputeDigest(domain.Ledger)

@@ -214,6 +214,7 @@ func addEntries(vectors golden.Vectors) {
 		auditlog.TypeHospital:         new(auditlog.Hospital),
 		auditlog.TypeWorkstation:      new(auditlog.Workstation),
 		auditlog.TypeStandby:          new(auditlog.Standby),
+		auditlog.TypeAcceptance:       new(auditlog.Acceptance),
 		auditlog.TypeAuditor:          new(auditlog.Auditor),
 		auditlog.TypeInvestigation:    new(auditlog.Investigation),
 		auditlog.TypeEvidence:         new(auditlog.Evidence),

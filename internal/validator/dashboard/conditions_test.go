@@ -28,6 +28,10 @@ var conditionTests = map[string]struct {
 		},
 		map[string]string{"#readiness.critical": "Ledger stalled", "#problem": "4 of 7 validators are connected"},
 	},
+	"the hospital has not accepted the privacy policy": {
+		func(ledger *testLedger) { ledger.status.PrivacyObstacle = "hospital " + markupName + " has not accepted" },
+		map[string]string{"#readiness.critical": "Privacy policy", "#problem": markupName + " has not accepted"},
+	},
 	"one validator is silent and one lags": {
 		func(ledger *testLedger) {
 			ledger.endRound(auditlog.OutcomePublished, 0)

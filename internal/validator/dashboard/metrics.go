@@ -145,7 +145,8 @@ func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
 	status := inspection.Status
 	round := status.Rounds[len(status.Rounds)-1]
 	sink.addGauge("round", "Number of the round in progress.", float64(status.Round))
-	sink.addGauge("paused", "1 if the consortium has paused training.", convertBool(inspection.Membership.IsPaused))
+	sink.addGauge("paused", "1 if the consortium has paused training.",
+		convertBool(inspection.Membership.IsTrainingPaused()))
 	for phase := protocol.PhaseCheckIn; phase <= protocol.PhaseRecovery; phase++ {
 		sink.addLabeledGauge("round_phase", "1 for the phase of the round in progress.", "phase", phase.String(),
 			convertBool(phase == status.Phase))

@@ -34,7 +34,11 @@ func computeRoundSchedule(members *membership.Membership) time.Duration {
 }
 
 func (notices *noticeList) addCurrentRound(observed *observation) {
-	if observed.Membership.IsPaused {
+	if obstacle := observed.Status.PrivacyObstacle; obstacle != "" {
+		notices.addNotice(severityCritical, "Privacy policy", "%s.", obstacle)
+		return
+	}
+	if observed.Membership.IsTrainingPaused() {
 		notices.addNotice(severityInfo, "Paused", "the consortium has paused training. One empty round ends each hour.")
 		return
 	}
@@ -45,9 +49,12 @@ func (notices *noticeList) addCurrentRound(observed *observation) {
 	case !status.RoundFailsAt.IsZero():
 		notices.addNotice(severityCritical, "Round failing", "data of round %d is lost, so it fails in %v.",
 			status.Round, max(0, status.RoundFailsAt.Sub(status.Time)).Round(time.Second))
+	case observed.HasTooFewWorkstations && settings.Privacy == membership.PrivacyCohort:
+		notices.addNotice(severityCritical, "Cohort incomplete",
+			"every round aborts while a workstation of the cohort is revoked, or its hospital is suspended or refuses.")
 	case observed.HasTooFewWorkstations:
 		notices.addNotice(severityCritical, "Too few workstations",
-			"every round aborts until more hospitals enroll workstations, or suspended ones are resumed.")
+			"every round aborts until more hospitals enroll workstations, accept the privacy policy or are resumed.")
 	// A light gateway counts only its own hospital, but another's check-in starts the deadline.
 	case status.Phase == protocol.PhaseCheckIn && round.RosterCount == 0 && observed.Deadline.IsZero() &&
 		age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
@@ -76,7 +83,7 @@ func isUnpublished(result roundResult) bool { return result.Outcome != auditlog.
 
 func (notices *noticeList) addEndedRounds(observed *observation) {
 	results := observed.listTrainingResults()
-	if observed.Membership.IsPaused || len(results) == 0 {
+	if observed.Membership.IsTrainingPaused() || len(results) == 0 {
 		return
 	}
 	last := results[len(results)-1]
@@ -125,7 +132,7 @@ func (notices *noticeList) addVerdicts(observed *observation) {
 }
 
 func (notices *noticeList) addModelQuality(observed *observation) {
-	if observed.Membership.IsPaused {
+	if observed.Membership.IsTrainingPaused() {
 		return
 	}
 	if observed.Evaluation.HasLastingDrop() {
@@ -153,7 +160,7 @@ func hasLowParticipation(ended statistics.Participation) bool {
 }
 
 func (notices *noticeList) addParticipation(observed *observation) {
-	if observed.Membership.IsPaused {
+	if observed.Membership.IsTrainingPaused() {
 		return
 	}
 	// A light gateway knows only its own hospital's workstations, which have their own notices.
@@ -187,7 +194,7 @@ func (notices *noticeList) addOwnHospital(observed *observation) {
 	switch {
 	case own.IsSuspended:
 		notices.addNotice(severityCritical, "Suspended", "this hospital earns nothing until a quorum resumes it.")
-	case observed.Membership.IsPaused || len(own.Workstations) == 0:
+	case observed.Membership.IsTrainingPaused() || len(own.Workstations) == 0:
 	case countLosing(minHospitalLostCount) == len(own.Workstations):
 		notices.addNotice(severityCritical, "No credit", "this hospital has earned nothing in the last %d rounds.",
 			own.Workstations[len(own.Workstations)-1].ConsecutiveLostCount)

@@ -49,7 +49,7 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		status := inspection.Status
 		observed := handler.newObservation(inspection)
 		body := state{
-			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsPaused,
+			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsTrainingPaused(),
 			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
 			MaskLayerCount: inspection.Membership.Settings.GetMaskLayerCount(),
 			Version:        GetProgramVersion(), Own: observed.own, SuspendedHospitals: []string{},

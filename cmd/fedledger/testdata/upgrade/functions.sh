@@ -44,6 +44,24 @@ wait_for_credit() {
   for name in "$@"; do wait_until is_credited "$name-ct"; done
 }
 
+# choose_policy ends the pause of an upgraded ledger that added noise, with the approval of north, south and east.
+choose_policy() {
+  wait_until grep -q 'no contribution.*policy is undecided' east-ct.log
+  expect_output 'privacy +.*undecided' fedledger validator status --directory north
+  expect_failure 'privacy +.*undecided' fedledger doctor --directory north
+  local voters=(north south east)
+  apply_change settings privacy=exact
+}
+
+# accept_policy HOSPITAL... requires that each one's agent waits, and then accepts the policy for it.
+accept_policy() {
+  local name
+  for name in "$@"; do
+    wait_until grep -q 'no contribution.*accept-privacy exact' "$name-ct.log"
+    fedledger hospital accept-privacy exact --directory "$name"
+  done
+}
+
 cat > train.sh << 'END'
 sleep 0.2
 while [ -e "$1" ]; do sleep 0.1; done

@@ -12,6 +12,8 @@ wait_until_ready "${hospitals[@]}"
 for name in clinic standby; do fedledger gateway status --directory $name --wait; done
 expect_output 54321 fedledger governance show --directory north
 for name in "${hospitals[@]}" clinic; do start_workstation $name-ct; done
+choose_policy
+accept_policy west clinic
 wait_for_credit "${hospitals[@]}" clinic
 
 restore_validator() {

@@ -21,5 +21,7 @@ fedledger validator restore west-keys.zip --directory west
 assign_ports
 start_validator west
 for name in "${hospitals[@]}"; do start_workstation $name-ct; done
+choose_policy
+accept_policy west
 wait_for_credit "${hospitals[@]}"
 audit_log

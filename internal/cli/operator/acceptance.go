@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// signAcceptance takes the sequence from the clock, so that it also exceeds those of votes that are not yet decided.
+func (client *Client) signAcceptance(
+	overview *governance.Overview, policy membership.Policy,
+) (*membership.Acceptance, error) {
+	genesis, _, err := founding.LoadTrust(client.Directory)
+	if err != nil {
+		return nil, err
+	}
+	sequence := uint64(max(1, time.Now().UnixMilli()))
+	if overview.Acceptance.Key == client.dialer.Key.GetPublicKey() {
+		sequence = max(sequence, overview.Acceptance.Sequence+1)
+	}
+	return membership.SignAcceptance(client.dialer.Key, genesis.ComputeLedgerID(), policy, sequence), nil
+}
+
+// PrepareAcceptance returns the action by which the hospital accepts privacy. For PrivacyCohort that is the cohort of
+// overview, and no other.
+func (client *Client) PrepareAcceptance(
+	overview *governance.Overview, privacy membership.Privacy,
+) (*governance.Action, error) {
+	acceptance, err := client.signAcceptance(overview, membership.NewPolicy(privacy, overview.Settings.Cohort))
+	return &governance.Action{Accept: acceptance}, err
+}
+
+// AcceptOnJoining signs the policy under which the hospital has joined, before it enrolls its first workstation. It
+// returns that policy's name, or "" if the genesis file, which the workstations hold, already covers it.
+func (client *Client) AcceptOnJoining(ctx context.Context) (membership.Privacy, error) {
+	overview, err := client.GetOverview(ctx)
+	if err != nil {
+		return "", err
+	}
+	genesis, _, err := founding.LoadTrust(client.Directory)
+	if err != nil {
+		return "", err
+	}
+	policy := overview.Acceptance.Policy
+	if len(overview.Workstations) > 0 || overview.Acceptance.IsSigned() || policy.Privacy.CheckIsChoice() != nil ||
+		genesis.Membership.Settings.GetPolicy().Covers(policy) {
+		return "", nil
+	}
+	acceptance, err := client.signAcceptance(overview, policy)
+	if err == nil {
+		_, err = client.SubmitAction(ctx, &governance.Action{Accept: acceptance}, nil)
+	}
+	if err != nil {
+		return "", fmt.Errorf("accept privacy=%s: %w", policy.Privacy, err)
+	}
+	return policy.Privacy, nil
+}
+
+// attachAcceptance returns a copy of action with the hospital's acceptance, if action is a vote for a privacy policy.
+func (client *Client) attachAcceptance(ctx context.Context, action *governance.Action) (*governance.Action, error) {
+	if action.Propose == nil && action.Approve == 0 {
+		return action, nil
+	}
+	overview, err := client.getOverview(ctx, action.Approve)
+	if err != nil {
+		return nil, err
+	}
+	motion := action.Propose
+	proposal := governance.FindProposal(overview.Proposals, action.Approve)
+	if proposal != nil && proposal.ComputeDigest() == action.ProposalDigest {
+		motion = &proposal.Motion
+	}
+	if motion == nil {
+		return action, nil
+	}
+	policy, isSet := motion.Change.GetPolicy()
+	if !isSet || policy.Privacy.CheckIsChoice() != nil {
+		return action, nil
+	}
+	attached := *action
+	attached.Accept, err = client.signAcceptance(overview, policy)
+	return &attached, err
+}

@@ -1,0 +1,71 @@
+package submission
+
+import (
+	"errors"
+	"fmt"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// AcceptanceSource is what a workstation knows about its hospital without the validators.
+type AcceptanceSource struct {
+	Hospital string
+	// Founding is the membership of the genesis file.
+	Founding *membership.Membership
+	// ConfirmedKey, unless it is zero, is the hospital's key as the workstation's operator has confirmed it.
+	ConfirmedKey identity.PublicKey
+}
+
+// getFirstAcceptance returns what the hospital has accepted with the genesis file, and the key that may replace it.
+func (source *AcceptanceSource) getFirstAcceptance(opening *Opening) membership.Acceptance {
+	first := membership.Acceptance{Policy: source.Founding.Settings.GetPolicy()}
+	hospitals := source.Founding.Hospitals
+	if first.Policy.Privacy == membership.PrivacyUndecided {
+		// Such a file cannot tell whether the ledger still added noise at the upgrade, or had replaced the key.
+		first.Policy = opening.Acceptances.Get(source.Hospital, opening.Settings.GetPolicy()).Policy
+		hospitals = nil
+	}
+	if membership.FindHospital(hospitals, source.Hospital) < 0 {
+		hospitals = opening.Hospitals
+	}
+	first.Key = hospitals[membership.FindHospital(hospitals, source.Hospital)].Key
+	return first
+}
+
+// CheckAcceptance returns why the workstation must not check in for the round of opening, which lists its hospital.
+//
+// Validators refuse such a check-in too, but a quorum certifies any opening that it likes, and can replace the
+// hospital's key. Trust therefore pins the latest acceptance that the known key has signed.
+func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) error {
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	pinned := trust.acceptance
+	if !pinned.IsSigned() {
+		pinned = source.getFirstAcceptance(opening)
+	}
+	policy := opening.Settings.GetPolicy()
+	stated := opening.Acceptances.Get(source.Hospital, policy)
+	isValid := stated.IsSigned() && stated.Key.Verify(stated.ComputeDigest(opening.Domain.Ledger), stated.Signature)
+	isKnownKey := stated.Key == source.ConfirmedKey || stated.Key == pinned.Key
+	if isValid && isKnownKey && stated.Supersedes(pinned) {
+		pinned = stated
+	}
+	if pinned != trust.acceptance {
+		trust.acceptance = pinned
+		trust.revision++
+	}
+	study := membership.Study{Settings: opening.Settings, Acceptances: opening.Acceptances}
+	switch obstacle := study.DescribePrivacyObstacle(source.Hospital); {
+	case obstacle != "":
+		return errors.New(obstacle)
+	case pinned.Policy.Covers(policy):
+		return nil
+	case isValid && !isKnownKey:
+		return fmt.Errorf("privacy=%s is accepted by key %s, which has replaced the key of hospital %q that this "+
+			"workstation knows; if the hospital's operator confirms the new key, set it as hospital_key in config.toml",
+			policy.Privacy, stated.Key.FormatWithChecksum(), source.Hospital)
+	default:
+		return errors.New(pinned.Policy.DescribeRefusal(source.Hospital, policy))
+	}
+}

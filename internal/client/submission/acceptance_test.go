@@ -1,0 +1,99 @@
+package submission
+
+import (
+	"strings"
+	"testing"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// The openings are those that a lying quorum would certify: each states that the hospital accepts its policy.
+func TestQuorumCannotFakeOrReplayAnAcceptance(t *testing.T) {
+	ownKey := identity.NewKeyFromSeed(wire.Digest{1})
+	otherKey := identity.NewKeyFromSeed(wire.Digest{2})
+	ledger := wire.Digest{3}
+	exact := membership.Settings{Privacy: membership.PrivacyExact}
+	cohort := membership.Settings{Privacy: membership.PrivacyCohort, Cohort: "a,b,c,d"}
+	smallerCohort := membership.Settings{Privacy: membership.PrivacyCohort, Cohort: "a,b,c"}
+	undecided := membership.Settings{Privacy: membership.PrivacyUndecided}
+	withNoise := membership.Settings{}
+	sign := func(key *identity.PrivateKey, settings membership.Settings, sequence uint64) *membership.Acceptance {
+		return membership.SignAcceptance(key, ledger, settings.GetPolicy(), sequence)
+	}
+	forged := sign(otherKey, exact, 9)
+	forged.Key = ownKey.GetPublicKey()
+	altered := sign(ownKey, cohort, 9)
+	altered.Policy = exact.GetPolicy()
+
+	type step struct {
+		settings   membership.Settings
+		acceptance *membership.Acceptance
+		// expected is a part of the refusal, or empty.
+		expected string
+	}
+	const refused = "accept-privacy"
+	for name, test := range map[string]struct {
+		founding     membership.Settings
+		confirmedKey identity.PublicKey
+		steps        []step
+	}{
+		"no signature": {founding: cohort, steps: []step{
+			{exact, nil, refused}, {smallerCohort, nil, refused}, {cohort, nil, ""},
+			{exact, &membership.Acceptance{Policy: exact.GetPolicy()}, refused},
+		}},
+		"false signature": {founding: cohort, steps: []step{
+			{exact, forged, refused}, {exact, altered, refused},
+			{exact, membership.SignAcceptance(ownKey, wire.Digest{4}, exact.GetPolicy(), 1), refused},
+		}},
+		"replay": {founding: cohort, steps: []step{
+			{exact, sign(ownKey, exact, 1), ""}, {cohort, sign(ownKey, cohort, 2), ""},
+			{exact, sign(ownKey, exact, 1), refused}, {exact, nil, refused}, {exact, sign(ownKey, exact, 3), ""},
+		}},
+		"replaced key": {founding: cohort, steps: []step{
+			{cohort, sign(otherKey, cohort, 1), ""}, {exact, sign(otherKey, exact, 2), "hospital_key"},
+		}},
+		"confirmed key": {founding: cohort, confirmedKey: otherKey.GetPublicKey(), steps: []step{
+			{exact, sign(otherKey, exact, 1), ""}, {cohort, sign(otherKey, cohort, 2), ""},
+			{exact, sign(ownKey, exact, 3), "hospital_key"},
+		}},
+		"stronger policy": {founding: exact, steps: []step{{cohort, nil, ""}, {exact, nil, ""}}},
+		"upgrade with noise": {founding: withNoise, steps: []step{
+			{undecided, nil, "undecided"}, {exact, nil, refused}, {exact, sign(ownKey, exact, 1), ""},
+		}},
+		"upgrade after the vote": {founding: withNoise, steps: []step{
+			{exact, &membership.Acceptance{Policy: undecided.GetPolicy()}, refused}, {exact, nil, refused},
+		}},
+		"upgrade without noise": {founding: withNoise, steps: []step{{exact, nil, ""}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hospitals := []membership.Hospital{{Name: "own", Key: ownKey.GetPublicKey()}}
+			founding := &membership.Membership{Hospitals: hospitals, Study: membership.Study{Settings: test.founding}}
+			committee := membership.NewCommittee(ledger, membership.FirstEpoch, hospitals)
+			trust := NewTrust(committee, hospitals)
+			for index, step := range test.steps {
+				opening := &Opening{Opening: protocol.Opening{
+					Domain: committee.GetDomain(1), Hospitals: hospitals, Settings: step.settings,
+				}}
+				if step.acceptance != nil {
+					opening.Acceptances = membership.Acceptances{"own": *step.acceptance}
+				}
+				if step.acceptance != nil && step.acceptance.IsSigned() {
+					opening.Hospitals = []membership.Hospital{{Name: "own", Key: step.acceptance.Key}}
+				}
+				err := trust.CheckAcceptance(opening, AcceptanceSource{"own", founding, test.confirmedKey})
+				if (err == nil) != (step.expected == "") || err != nil && !strings.Contains(err.Error(), step.expected) {
+					t.Fatalf("step %d: the refusal is %v, expected %q", index, err, step.expected)
+				}
+				// The process restarts after each round.
+				state, _ := trust.MarshalState(0)
+				trust = NewTrust(committee, hospitals)
+				if err := trust.RestoreState(state); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,151 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Policy holds all terms of a study that decide what other hospitals learn about an update.
+type Policy struct {
+	Privacy Privacy `json:"privacy"`
+	// Cohort is the digest of the cohort's sorted names. It is zero unless Privacy is PrivacyCohort.
+	Cohort wire.Digest `json:"cohort_digest,omitzero"`
+}
+
+// NewPolicy returns the policy of the settings privacy and cohort.
+func NewPolicy(privacy Privacy, cohort string) Policy {
+	if privacy != PrivacyCohort {
+		return Policy{Privacy: privacy}
+	}
+	return Policy{Privacy: privacy, Cohort: computeCohortDigest(cohort)}
+}
+
+// GetPolicy returns the policy of settings.
+func (settings *Settings) GetPolicy() Policy {
+	return NewPolicy(settings.GetPrivacy(), settings.Cohort)
+}
+
+// Covers reports whether a hospital that has accepted policy takes part under other. Each other cohort is weaker, even
+// a larger one: its first release and the last of the accepted cohort differ in some members or in their weights.
+func (policy Policy) Covers(other Policy) bool {
+	return policy.Privacy == PrivacyExact || policy == other
+}
+
+// DescribeRefusal returns why hospital, which has accepted policy, takes no part under other.
+func (policy Policy) DescribeRefusal(hospital string, other Policy) string {
+	accepted := "has accepted only privacy=" + string(policy.Privacy)
+	switch policy.Privacy {
+	case PrivacyUndecided:
+		accepted = "has accepted no policy without noise"
+	case other.Privacy:
+		accepted = "has not accepted its current cohort"
+	}
+	return fmt.Sprintf("the ledger has privacy=%s, but hospital %q %s; its workstations take no part until its "+
+		"operator runs 'fedledger hospital accept-privacy %[1]s'", other.Privacy, hospital, accepted)
+}
+
+// Acceptance states the weakest policy under which the workstations of a hospital take part. Without Key it is the
+// ledger's own record of the policy under which the hospital founded, joined or was upgraded.
+type Acceptance struct {
+	Policy Policy `json:"policy"`
+	// Sequence orders the acceptances that one key has signed.
+	Sequence  uint64             `json:"sequence,omitzero"`
+	Key       identity.PublicKey `json:"key,omitzero"`
+	Signature identity.Signature `json:"signature,omitzero"`
+}
+
+// SignAcceptance returns the acceptance of policy by the hospital with key.
+func SignAcceptance(key *identity.PrivateKey, ledger wire.Digest, policy Policy, sequence uint64) *Acceptance {
+	acceptance := &Acceptance{Policy: policy, Sequence: sequence, Key: key.GetPublicKey()}
+	acceptance.Signature = key.Sign(acceptance.ComputeDigest(ledger))
+	return acceptance
+}
+
+// ComputeDigest returns what the hospital signs.
+func (acceptance *Acceptance) ComputeDigest(ledger wire.Digest) wire.Digest {
+	return wire.Domain{Ledger: ledger}.Hash("privacy-acceptance", acceptance.Policy, acceptance.Sequence)
+}
+
+// IsSigned reports whether a hospital has submitted acceptance. It does not verify the signature.
+func (acceptance *Acceptance) IsSigned() bool { return acceptance.Key != identity.PublicKey{} }
+
+// Supersedes reports whether acceptance is later than other. That of a replaced key is never the later one.
+func (acceptance *Acceptance) Supersedes(other Acceptance) bool {
+	return acceptance.Key != other.Key || acceptance.Sequence > other.Sequence
+}
+
+// Acceptances is indexed by hospital name, and immutable. A hospital without an element has had the current policy
+// since it founded or joined.
+type Acceptances map[string]Acceptance
+
+// Insert returns a copy of acceptances with that of hospital.
+func (acceptances Acceptances) Insert(hospital string, acceptance Acceptance) Acceptances {
+	result := Acceptances{}
+	maps.Copy(result, acceptances)
+	result[hospital] = acceptance
+	return result
+}
+
+// Get returns the acceptance of hospital in a study whose policy is current.
+func (acceptances Acceptances) Get(hospital string, current Policy) Acceptance {
+	if acceptance, isRecorded := acceptances[hospital]; isRecorded {
+		return acceptance
+	}
+	return Acceptance{Policy: current}
+}
+
+// CarryAcceptances follows each change of the hospitals or of the policy, which was previous. It keeps what each
+// hospital had accepted, so that no vote accepts a policy for a hospital.
+func (membership *Membership) CarryAcceptances(previous Policy) {
+	if membership.Settings.isBeforePrivacyPolicies() {
+		return
+	}
+	isChanged := membership.Settings.GetPolicy() != previous
+	carried := Acceptances{}
+	for _, hospital := range membership.Hospitals {
+		if _, isRecorded := membership.Acceptances[hospital.Name]; isRecorded || isChanged {
+			carried[hospital.Name] = membership.Acceptances.Get(hospital.Name, previous)
+		}
+	}
+	membership.Acceptances = nil
+	if len(carried) > 0 {
+		membership.Acceptances = carried
+	}
+}
+
+// UpgradePrivacy replaces noise_ratio by a policy. previous holds the settings of the last round before the upgrade,
+// which differ if a vote against the noise was applied at the end of that round.
+func (membership *Membership) UpgradePrivacy(previous *Settings) {
+	membership.Settings.Privacy = membership.Settings.GetPrivacy()
+	membership.Settings.NoiseRatio = nil
+	membership.CarryAcceptances(previous.GetPolicy())
+}
+
+// ListRefusingHospitals returns the hospitals that have not accepted the policy.
+func (membership *Membership) ListRefusingHospitals() (names []string) {
+	policy := membership.Settings.GetPolicy()
+	for _, hospital := range membership.Hospitals {
+		if !membership.Acceptances.Get(hospital.Name, policy).Policy.Covers(policy) {
+			names = append(names, hospital.Name)
+		}
+	}
+	return names
+}
+
+// DescribePrivacyObstacle returns why the policy keeps all workstations of hospital out of rounds, or "".
+func (study *Study) DescribePrivacyObstacle(hospital string) string {
+	policy := study.Settings.GetPolicy()
+	switch accepted := study.Acceptances.Get(hospital, policy).Policy; {
+	case policy.Privacy == PrivacyUndecided:
+		return "the privacy policy is undecided, so " + policy.Privacy.GetConsequence()
+	case policy.Privacy == PrivacyCohort && study.Settings.Cohort == "":
+		return "the cohort is empty, so nobody trains until a quorum approves 'fedledger governance propose settings " +
+			"privacy=cohort'"
+	case !accepted.Covers(policy):
+		return accepted.DescribeRefusal(hospital, policy)
+	}
+	return ""
+}

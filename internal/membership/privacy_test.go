@@ -1,0 +1,60 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestRefusalsDoNotLowerTheSurvivorMinimum(t *testing.T) {
+	members := Membership{Study: Study{Settings: GetDefaultSettings(PrivacyExact)}}
+	for index := range 12 {
+		name := fmt.Sprint("hospital-", index)
+		members.Hospitals = append(members.Hospitals, Hospital{Name: name, Quota: 40, IsMember: index >= 4})
+		members.Workstations = append(members.Workstations, slices.Repeat([]Workstation{{Hospital: name}}, 40)...)
+	}
+	expected := NewDirectory(&members).ComputeMinSurvivorCount()
+	for _, hospital := range members.Hospitals[3:] {
+		refusal := Acceptance{Policy: Policy{Privacy: PrivacyUndecided}}
+		members.Acceptances = members.Acceptances.Insert(hospital.Name, refusal)
+	}
+	directory := NewDirectory(&members)
+	eligibleCount := SumWithoutLargest(directory.GetEligibleCounts(), 0)
+	if actual := directory.ComputeMinSurvivorCount(); actual != expected || eligibleCount != 120 {
+		t.Errorf("the minimum is %d of %d eligible workstations, expected %d of 120", actual, eligibleCount, expected)
+	}
+}
+
+func TestEnrollmentsOutsideTheCohortDoNotRaiseTheSurvivorMinimum(t *testing.T) {
+	members := Membership{Study: Study{Settings: GetDefaultSettings(PrivacyCohort)}}
+	members.Settings.Cohort = "a,b,c,d"
+	for _, name := range ParseCohort(members.Settings.Cohort) {
+		members.Hospitals = append(members.Hospitals, Hospital{Name: name, Quota: 41})
+		members.Workstations = append(members.Workstations, Workstation{Name: name, Hospital: name})
+		members.Workstations = append(members.Workstations, slices.Repeat([]Workstation{{Hospital: name}}, 40)...)
+	}
+	if actual := NewDirectory(&members).ComputeMinSurvivorCount(); actual != MinSurvivorCount {
+		t.Errorf("the minimum is %d, expected %d", actual, MinSurvivorCount)
+	}
+}
+
+func FuzzCohortKeepsItsNames(f *testing.F) {
+	f.Add("north-ct", "south-ct")
+	f.Add(`St. Mary, CT\`, `\,`)
+	f.Add("Zürich", ",")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		if names := ParseCohort(first); len(names) > len(first)+1 {
+			t.Errorf("%q has the %d names %q", first, len(names), names)
+		}
+		if ValidateName(first) != nil || ValidateName(second) != nil {
+			return
+		}
+		text := FormatCohort([]string{first, second})
+		if actual := ParseCohort(text); !slices.Equal(actual, []string{min(first, second), max(first, second)}) {
+			t.Errorf("%q has the names %q, expected %q and %q", text, actual, first, second)
+		}
+		if NewPolicy(PrivacyCohort, text) != NewPolicy(PrivacyCohort, FormatCohort([]string{second, first})) {
+			t.Errorf("the policy of %q depends on the order of the names", text)
+		}
+	})
+}
