@@ -51,6 +51,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Clipping and noise](clipping-and-noise.md) | The noise, by [noise-deleted.md](noise-deleted.md) |
 | [The default noise on each kind of model](noise-by-model-kind.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [Why the default noise was deleted](noise-deleted.md) | |
+| [Privacy policies, a hospital's acceptance, and the cohort](privacy-policies.md) | |
 | [Units that follow the roster, and digits for F64](units-and-digits.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |
