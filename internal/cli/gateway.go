@@ -8,7 +8,9 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -40,6 +42,10 @@ func newGatewayInitCommand() *cobra.Command {
 	return configureReportCommand(command, func([]string) (*report, error) {
 		genesis, err := founding.LoadDraft(*genesisPath)
 		if err != nil {
+			return nil, err
+		}
+		standby := membership.Standby{Address: application.Address, LocalAddress: application.LocalAddress}
+		if err := config.CheckStandbyAddresses(standby); err != nil {
 			return nil, err
 		}
 		enrollment, err := founding.InitializeStandby(*directory, application)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -78,6 +79,11 @@ func newGenesisAssembleCommand() *cobra.Command {
 		draft, err := founding.AssembleDraft(terms, requests)
 		if err != nil {
 			return nil, err
+		}
+		for _, hospital := range draft.Membership.Hospitals {
+			if err := config.CheckHospitalAddresses(hospital, draft.Membership.Hospitals); err != nil {
+				return nil, err
+			}
 		}
 		return writeGenesis(*outputPath, draft)
 	})

@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -64,6 +65,9 @@ func newHospitalInitCommand() *cobra.Command {
 			for _, enrollment := range enrollments {
 				application.Workstations = append(application.Workstations, enrollment.GetWorkstation(application.Name))
 			}
+		}
+		if err := config.CheckDialedAddress(application.Address); err != nil {
+			return nil, err
 		}
 		request, keptPaths, err := founding.InitializeHospital(*directory, application, *listenAddress)
 		if err != nil {

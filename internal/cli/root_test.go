@@ -18,6 +18,7 @@ func TestCommandsReportVersionAndMistakes(t *testing.T) {
 				`allow-first-start, backup, confirm-loss, export-log, restore, run, status`,
 		},
 		{"model inspect", "", "received 0; usage: fedledger model inspect FILE"},
+		{"hospital init --name north --address 0.0.0.0:7400 --directory /dev/null/absent", "", "only a listener"},
 		{"validator run --dir x", "", "see 'fedledger validator run --help'"},
 		{"validator run --directory testdata/absent", "", "testdata/absent/config.toml"},
 	} {

@@ -65,11 +65,6 @@ func AssembleDraft(terms Terms, requests []*Request) (*membership.Genesis, error
 	if err := draft.Validate(); err != nil {
 		return nil, err
 	}
-	for _, hospital := range members.Hospitals {
-		if err := config.CheckHospitalAddresses(hospital, members.Hospitals); err != nil {
-			return nil, err
-		}
-	}
 	if err := cmp.Or(members.CheckQuotaLimit(nil), members.CheckPrecision(nil)); err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ func InitializeHospital(
 	directory string, application Application, listenAddress string,
 ) (request *Request, keptPaths []string, err error) {
 	if err := errors.Join(membership.ValidateName(application.Name),
-		config.CheckDialedAddress(application.Address)); err != nil {
+		membership.ValidateAddress(application.Address)); err != nil {
 		return nil, nil, err
 	}
 	if count := len(application.Workstations); application.Quota < count {

@@ -27,7 +27,7 @@ type StandbyApplication struct {
 // InitializeStandby creates the key and the configuration in directory unless they exist, and writes StandbyFileName.
 func InitializeStandby(directory string, application StandbyApplication) (*governance.StandbyEnrollment, error) {
 	standby := membership.Standby{Address: application.Address, LocalAddress: application.LocalAddress}
-	err := errors.Join(membership.ValidateName(application.Hospital), config.CheckStandbyAddresses(standby))
+	err := errors.Join(membership.ValidateName(application.Hospital), standby.ValidateAddresses())
 	if err != nil {
 		return nil, err
 	}
