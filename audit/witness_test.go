@@ -21,7 +21,9 @@ import (
 )
 
 // deriveWitnessKey returns the same key for each call with one name.
-func deriveWitnessKey(t testing.TB, name string) (verifierKey string) { return renameWitnessKey(t, name, name) }
+func deriveWitnessKey(t testing.TB, name string) (verifierKey string) {
+	return renameWitnessKey(t, name, name)
+}
 
 // testCosigner is a note.Signer with a fixed clock.
 type testCosigner struct {

@@ -27,8 +27,6 @@ type attempt struct {
 	maxBodyBytes int
 	// callFailure is set once connection is unusable.
 	callFailure error
-	// isOnlyUsableGateway is set if target repeats a refusal, which it is asked to only after a search for others.
-	isOnlyUsableGateway bool
 	// driver and state are nil for a single call outside an operation. The pool's mutex guards state.
 	driver *operationDriver
 	state  *failover.Attempt

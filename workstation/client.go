@@ -55,7 +55,7 @@ type Config struct {
 	Logger *slog.Logger
 	// Trust is the latest argument of SaveTrust in an earlier process.
 	Trust []byte
-	// SaveTrust durably stores the verified epochs, the validators' addresses and the last receipt's checkpoint. If
+	// SaveTrust durably stores the verified epochs, the validators' addresses and the receipts' checkpoints. If
 	// it fails, so does WaitForRound. Without it a restarted client trusts the validators in Genesis again.
 	SaveTrust func(trust []byte) error
 	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.
@@ -78,6 +78,8 @@ type Client struct {
 	enrollmentVotes *enrollmentVotes
 	// latestCredit is the verified contribution of the highest round that the client's key has signed, or nil.
 	latestCredit atomic.Pointer[auditlog.Contribution]
+	// historyCheckRound is the latest round in which verifyHistory has asked further gateways.
+	historyCheckRound atomic.Uint64
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
 	epochConfirmedUnixNanos atomic.Int64
 	isConfirmationPending   atomic.Bool
@@ -178,18 +180,9 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 		name: "get the opening", round: minRound, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
 	}
 	round, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Round, error) {
-		request := protocol.Request{Operation: protocol.GetOpening, Round: minRound}
-		request.KnownSize = client.trust.GetPinnedSize()
-		response, err := attempt.call(ctx, request)
+		opening, response, err := attempt.fetchOpening(ctx, minRound)
 		if err != nil {
 			return nil, err
-		}
-		opening, err := client.trust.VerifyOpening(response, minRound)
-		if err != nil {
-			return nil, err
-		}
-		if conflict := client.trust.FindConflict(response, opening.Domain.Round); conflict != nil {
-			return nil, &ConflictError{Reason: conflict.Reason, Evidence: auditlog.FormatEntry(conflict)}
 		}
 		if err := client.checkEnrollment(response.Enrollment); err != nil {
 			return nil, err
@@ -199,6 +192,9 @@ func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round
 		}
 		return client.enterRound(opening, response, attempt.isAtOwnGateway())
 	})
+	if err == nil {
+		err = client.verifyHistory(ctx, round)
+	}
 	err = cmp.Or(err, client.saveTrust())
 	if err != nil {
 		return nil, err
@@ -270,22 +266,28 @@ func (client *Client) getRoundTimeout() time.Duration {
 //
 // Credit belongs to a name. For a round in which the key earned nothing, the result is the receipt that an earlier key
 // of its current name has earned. The call then waits until this client has verified a later receipt of that name.
+// Likewise, fewer than f+1 validators can prove a missing credit only if the key is in the genesis file or has earned a
+// credit, and the hospital's enrollments have not changed since.
 func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, error) {
 	return client.fetchReceipt(ctx, round, true)
 }
 
 // fetchReceipt is GetReceipt. mayPrecedeEnrollment is false for a round that the client has entered with its own key.
 func (client *Client) fetchReceipt(ctx context.Context, round uint64, mayPrecedeEnrollment bool) (*Receipt, error) {
-	var hasForeignReceipt atomic.Bool
+	var isNameUncertified atomic.Bool
 	options := operation{
 		name: "get the receipt", round: round, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
 		proveRefusal: func(ctx context.Context, attempt *attempt) error {
-			// Any entry may then be a replaced key's, so f+1 must refuse unless no other gateway answers.
-			if mayPrecedeEnrollment && !client.hasCertifiedName() &&
-				(!attempt.isOnlyUsableGateway || hasForeignReceipt.Load()) {
-				return errUncertifiedName
+			var names []string
+			if mayPrecedeEnrollment {
+				name, err := attempt.findCurrentName(ctx, round)
+				isNameUncertified.Store(errors.Is(err, errUncertifiedName))
+				if err != nil {
+					return err // Any entry may be a replaced key's, so only f+1 refusals settle the round.
+				}
+				names = append(names, name)
 			}
-			return attempt.proveNoCredit(ctx, round)
+			return attempt.proveNoCredit(ctx, round, names)
 		},
 	}
 	receipt, err := runWithFailover(ctx, client, options,
@@ -294,14 +296,13 @@ func (client *Client) fetchReceipt(ctx context.Context, round uint64, mayPrecede
 			if err != nil {
 				return nil, err
 			}
-			receipt, err := attempt.verifyFetchedReceipt(ctx, response, round)
-			if errors.Is(err, submission.ErrForeignReceipt) {
-				hasForeignReceipt.Store(true)
-			}
-			return receipt, err
+			return attempt.verifyFetchedReceipt(ctx, response, round)
 		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && failure.Outcome == OutcomeRefused {
 		return nil, fmt.Errorf("round %d: %w: %s", round, ErrReceiptDenied, failure.Reason)
+	}
+	if GetOutcome(err) == OutcomeUnknown && isNameUncertified.Load() {
+		return nil, fmt.Errorf("%w; %w", err, errUncertifiedName)
 	}
 	return receipt, err
 }

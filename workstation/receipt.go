@@ -67,6 +67,7 @@ func (client *Client) verifyReceipt(response *protocol.Response, round uint64) (
 		return nil, err
 	}
 	client.recordCredit(entry)
+	client.recordCertifiedName(entry)
 	return client.buildReceipt(response, entry)
 }
 

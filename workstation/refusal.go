@@ -12,8 +12,6 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-var errUncertifiedName = errors.New("a proof of absence needs a certified name of the workstation")
-
 // withProofRequest extends run: a validator that refuses is asked for a proof if the state machine says so.
 func withProofRequest[T any](run exchange[T]) exchange[T] {
 	return func(ctx context.Context, attempt *attempt) (T, error) {
@@ -28,7 +26,6 @@ func withProofRequest[T any](run exchange[T]) exchange[T] {
 		if request == failover.ProofSkipped {
 			return value, err
 		}
-		attempt.isOnlyUsableGateway = request == failover.ProofAwaited
 		if request == failover.ProofWithTimeout {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, pool.silenceTimeout)
@@ -52,8 +49,8 @@ func (attempt *attempt) settleRefusal(ctx context.Context, refusal *protocol.Ref
 	return proven
 }
 
-// proveNoCredit returns the outcome of a workstation that the entries of the ended round do not credit.
-func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
+// proveNoCredit returns the outcome if the entries of the ended round credit neither its key nor names.
+func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64, names []string) error {
 	client := attempt.client
 	resultResponse, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetResult, Round: round})
 	if err != nil {
@@ -68,30 +65,10 @@ func (attempt *attempt) proveNoCredit(ctx context.Context, round uint64) error {
 	if asFinalRefusal(err) == nil {
 		return errors.Join(errors.New("the validator has not repeated its refusal"), err)
 	}
-	names := client.listNamesAfter(round)
 	if err := attempt.verifyAbsence(ctx, round, names, refusal.Proof, resultResponse); err != nil {
 		return err
 	}
 	return newUncreditedError(result)
-}
-
-// listNamesAfter returns the workstation's names in its latest receipt and the latest opening, if those follow round.
-func (client *Client) listNamesAfter(round uint64) (names []string) {
-	if credit := client.latestCredit.Load(); credit != nil && credit.Round > round {
-		names = append(names, credit.Workstation)
-	}
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if client.round != nil && client.round.GetNumber() > round {
-		names = append(names, client.round.enrollment.Name)
-	}
-	return names
-}
-
-// hasCertifiedName reports whether the genesis file or a verified receipt states a name of the client's key.
-func (client *Client) hasCertifiedName() bool {
-	_, isFounder := client.genesis.directory.FindWorkstation(client.key.GetPublicKey())
-	return isFounder || client.latestCredit.Load() != nil
 }
 
 // verifyAbsence requires that no entry of round from opening to result credits the client's key or names.

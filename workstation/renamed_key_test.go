@@ -8,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 )
 
@@ -148,29 +147,65 @@ func TestMisstatedNameDoesNotDenyTheCreditOfAReplacedKey(t *testing.T) {
 func TestOnlyGatewayCannotDenyAReplacedKeysCreditBeforeTheFirstCredit(t *testing.T) {
 	runFirewalled(t, "faulty own validator", func(t *testing.T, cluster firewalledCluster) {
 		client := cluster.denyReplacedCredit()
-		knownissue.ExpectFailure(t, "nothing certifies the name of a key before its first credit", func() error {
-			if _, err := client.GetReceipt(cluster.ctx, 1); isFinalFailure(err) {
-				return err
-			}
-			return nil
-		})
+		if _, err := client.GetReceipt(cluster.ctx, 1); GetOutcome(err) != OutcomeUnknown {
+			t.Errorf("error is %v, expected outcome %s", err, OutcomeUnknown)
+		}
 	})
 }
 
 func TestNewKeyLearnsOfAMissingCreditBeforeItsFirstCredit(t *testing.T) {
-	checkOutcome := func(t *testing.T, cluster *cluster) {
+	checkOutcome := func(t *testing.T, cluster *cluster, expected Outcome) {
 		cluster.creditRound(1, cluster.newClient(10, Config{}))
 		key := NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
 		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = key.private.GetPublicKey() })
 		client := cluster.connectClient(Config{Key: key, Hospital: ledgertest.FormatHospital(0)})
 		ctx, cancel := context.WithTimeout(t.Context(), 2*silenceTimeout)
 		defer cancel()
-		startedAt := time.Now()
-		if _, err := client.GetReceipt(ctx, 1); GetOutcome(err) != OutcomeLate {
-			t.Errorf("error is %v, expected outcome %s", err, OutcomeLate)
+		if _, err := client.GetReceipt(ctx, 1); GetOutcome(err) != expected {
+			t.Errorf("error is %v, expected outcome %s", err, expected)
 		}
-		t.Logf("outcome after %v", time.Since(startedAt))
+		cluster.creditRound(2, client)
+		if _, err := client.GetReceipt(t.Context(), 1); GetOutcome(err) != OutcomeLate {
+			t.Errorf("error after the first credit is %v, expected outcome %s", err, OutcomeLate)
+		}
 	}
-	runSimulated(t, "open network", func(t *testing.T) { checkOutcome(t, newCluster(t, 10, 11)) })
-	runFirewalled(t, "firewall", func(t *testing.T, cluster firewalledCluster) { checkOutcome(t, cluster.cluster) })
+	runSimulated(t, "open network", func(t *testing.T) { checkOutcome(t, newCluster(t, 10, 11), OutcomeLate) })
+	runFirewalled(t, "firewall", func(t *testing.T, cluster firewalledCluster) {
+		checkOutcome(t, cluster.cluster, OutcomeUnknown)
+	})
+}
+
+// The key of workstation 0 takes the name of workstation 10, whose credit the gateway denies under the former name.
+func TestGatewayCannotDenyTheCreditOfANameThatACertifiedKeyHasTaken(t *testing.T) {
+	denyCredit := func(t *testing.T, cluster *cluster, isFounder bool) {
+		key := NewKeyFromSeed(ledgertest.DeriveSeed(ledgertest.FormatWorkstation(0)))
+		if !isFounder {
+			key = NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
+		}
+		publicKey := key.private.GetPublicKey()
+		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = publicKey })
+		cluster.creditRound(1, cluster.newClient(10, Config{}))
+		client := cluster.connectClient(Config{Key: key, Hospital: ledgertest.FormatHospital(0)})
+		cluster.creditRound(2, client)
+		opening := cluster.OpenSession(publicKey).
+			HandleRequest(t.Context(), &protocol.Request{Operation: protocol.GetOpening}, nil).Proof
+		colleagueRound := cluster.joinRound(3, cluster.newClient(10, Config{}))[0]
+		requireValue(colleagueRound.Submit(t.Context(), cluster.Model))
+		cluster.swapNames(0, 10)
+		cluster.EndRound(auditlog.OutcomePublished)
+		cluster.setBehavior(restrictTo(editResponse(func(response *protocol.Response) {
+			*response = protocol.Response{Refusal: &protocol.Refusal{Code: protocol.RefusalLate}, Proof: opening}
+		}), protocol.GetReceipt), client.hospital)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := client.GetReceipt(ctx, 3); GetOutcome(err) != OutcomeUnknown {
+			t.Errorf("error is %v, expected outcome %s", err, OutcomeUnknown)
+		}
+	}
+	for name, isFounder := range map[string]bool{"founder": true, "credited key": false} {
+		runSimulated(t, name, func(t *testing.T) { denyCredit(t, newCluster(t, 10, 11), isFounder) })
+		runFirewalled(t, name, func(t *testing.T, cluster firewalledCluster) {
+			denyCredit(t, cluster.cluster, isFounder)
+		})
+	}
 }

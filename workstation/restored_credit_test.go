@@ -16,16 +16,21 @@ func TestRestoredCreditAvoidsTheSearchForRefusals(t *testing.T) {
 		key := NewKeyFromSeed(ledgertest.DeriveSeed("replacement"))
 		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key = key.private.GetPublicKey() })
 		config := Config{Key: key, Hospital: cluster.ownHospital}
-		stored := cluster.creditRound(2, cluster.connectClient(config))[0]
+		config.SaveTrust = func(trust []byte) error {
+			config.Trust = trust
+			return nil
+		}
+		cluster.EndRound(auditlog.OutcomeAborted) // The test ledger states an edit in the next opening.
+		stored := cluster.creditRound(3, cluster.connectClient(config))[0]
 		cluster.EndRound(auditlog.OutcomeAborted)
 		cluster.EndEpoch()
 
 		restarted := cluster.connectClient(config)
-		requireValue(restarted.WaitForRound(cluster.ctx, 4))
+		requireValue(restarted.WaitForRound(cluster.ctx, 5))
 		altered := *stored
 		altered.Entry = strings.Replace(stored.Entry, stored.Workstation, "altered", 1)
 		if restarted.RestoreCredit(replaced) == nil || restarted.RestoreCredit(&altered) == nil ||
-			restarted.hasCertifiedName() {
+			restarted.latestCredit.Load() != nil {
 			t.Fatal("RestoreCredit accepts another key's or an altered receipt, expected an error")
 		}
 		if err := restarted.RestoreCredit(stored); err != nil {
@@ -33,7 +38,7 @@ func TestRestoredCreditAvoidsTheSearchForRefusals(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout/2)
 		defer cancel()
-		if _, err := restarted.GetReceipt(ctx, 3); GetOutcome(err) != OutcomeRoundAborted {
+		if _, err := restarted.GetReceipt(ctx, 4); GetOutcome(err) != OutcomeRoundAborted {
 			t.Errorf("error is %v, expected outcome %s", err, OutcomeRoundAborted)
 		}
 	})

@@ -188,11 +188,9 @@ func countPeersBehind(status *protocol.Status, progress submission.Progress) (co
 
 // recordRollback ends all current and later calls.
 func (client *Client) recordRollback(progress submission.Progress) {
-	evidence := &auditlog.Conflict{
+	client.recordConflict(&auditlog.Conflict{
 		Reason: fmt.Sprintf("a quorum of validators continues from a shorter log than the certified one of round %d, "+
 			"which has %d entries", progress.Round, progress.LogSize),
 		OwnCheckpoint: progress.Checkpoint, OwnEpochs: client.trust.ListEpochProofs(),
-	}
-	conflict := &ConflictError{Reason: evidence.Reason, Evidence: auditlog.FormatEntry(evidence)}
-	client.pool.reportEvent(func(time.Time) { client.rollback.conflict.Store(conflict) })
+	})
 }

@@ -48,8 +48,8 @@ func loadTrust(config Config) (*submission.Trust, error) {
 	return trust, nil
 }
 
-// RestoreCredit makes the client know its certified name from receipt, which an earlier process has stored. Until it
-// knows one, GetReceipt searches for f+1 refusals. The error reports a receipt that is invalid or another key's.
+// RestoreCredit gives the client a receipt that an earlier process has stored, with which GetReceipt recognizes those of
+// earlier keys of its name. The error reports a receipt that is invalid or another key's.
 func (client *Client) RestoreCredit(receipt *Receipt) error {
 	proof := auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}
 	head, _ := auditlog.ParseHead(proof.GetCheckpoint()) // VerifyReceipt reports a malformed checkpoint.
@@ -62,7 +62,7 @@ func (client *Client) RestoreCredit(receipt *Receipt) error {
 	return nil
 }
 
-// GetLastReceiptRound returns the round of the receipt that the client's trust holds, or 0.
+// GetLastReceiptRound returns the round of the latest receipt that the client's trust holds, or 0.
 func (client *Client) GetLastReceiptRound() uint64 { return client.trust.GetPinnedRound() }
 
 // trustSaver passes each change of a client's trust to Config.SaveTrust, in order.

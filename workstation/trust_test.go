@@ -57,9 +57,9 @@ func TestRestartedClientKeepsItsEpochs(t *testing.T) {
 		saveErr = nil
 		receipt := requireValue(cluster.joinRound(2, client)[0].Submit(t.Context(), cluster.Model))
 		for name, config := range map[string]Config{"Trust": {Trust: saved}, "LastReceipt": {LastReceipt: receipt}} {
-			if trust := cluster.newClient(0, config).trust; trust.GetEpoch() != 2 || trust.GetPinnedSize() == 0 {
-				t.Errorf("%s gives epoch %d and pinned size %d, expected epoch 2 and a receipt",
-					name, trust.GetEpoch(), trust.GetPinnedSize())
+			if trust := cluster.newClient(0, config).trust; trust.GetEpoch() != 2 || trust.GetPinnedRound() != 2 {
+				t.Errorf("%s gives epoch %d and pinned round %d, expected epoch 2 and round 2",
+					name, trust.GetEpoch(), trust.GetPinnedRound())
 			}
 		}
 		_, err := loadTrust(Config{Genesis: newCluster(t, 4, 2).genesis, Trust: saved})

@@ -23,21 +23,21 @@ func (session *Session) answerOpening() *protocol.Response {
 	if !light.hasQuorum {
 		return session.addEpochs(*protocol.Refuse(protocol.RefusalUnavailable, "the gateway hears no quorum"))
 	}
-	// The client's prefix is fetched while the process still enters the round, which saves a round trip.
+	// The client's prefixes are fetched while the process still enters the round, which saves a round trip.
 	latestRound := max(view.Domain.Round, light.claimedRound)
 	if latestRound < request.Round {
 		return nil
 	}
 	fetched := light.roles.opening
-	if request.KnownSize != 0 {
-		fetched = light.reader.readPrefix(latestRound, request.KnownSize)
+	if len(request.KnownSizes) > 0 {
+		fetched = light.reader.readPrefixes(latestRound, request.KnownSizes)
 	}
 	// A client that learns of a later epoch refuses the opening.
 	if fetched == nil || latestRound != view.Domain.Round || view.Domain.Epoch != light.trust.verifier.GetEpoch() {
 		return nil
 	}
 	response := protocol.Response{
-		Opening: light.roles.opening.Opening, Proof: fetched.Proof, Prefix: fetched.Prefix, Phase: view.Phase,
+		Opening: light.roles.opening.Opening, Proof: fetched.Proof, Prefixes: fetched.Prefixes, Phase: view.Phase,
 		Enrollment: node.FindEnrollment(view.Context, session.key),
 	}
 	gateway.AddOpeningTimes(&response, view.Context, light.Host, light.peers)

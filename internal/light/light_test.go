@@ -350,6 +350,7 @@ func TestPaddedAnswersAreNotPassedToWorkstations(t *testing.T) {
 		},
 		"prefix": func(response *protocol.Response) {
 			response.Prefix = &auditlog.Prefix{Path: make([]wire.Digest, len(padding)/len(wire.Digest{}))}
+			response.Prefixes = []auditlog.Prefix{*response.Prefix}
 		},
 	} {
 		fixture := newFixture(t)
@@ -358,7 +359,8 @@ func TestPaddedAnswersAreNotPassedToWorkstations(t *testing.T) {
 		fixture.Mask(fixture.own...)
 		fixture.Upload(fixture.own...)
 		for _, request := range []protocol.Request{
-			{Operation: protocol.GetOpening, Round: 1}, {Operation: protocol.GetOpening, Round: 1, KnownSize: 1},
+			{Operation: protocol.GetOpening, Round: 1},
+			{Operation: protocol.GetOpening, Round: 1, KnownSizes: []int64{1}},
 			{Operation: protocol.GetRoster, Round: 1}, {Operation: protocol.GetReceipt, Round: 1},
 		} {
 			response := fixture.member.Call(fixture.own[0].Key, request)
@@ -366,7 +368,7 @@ func TestPaddedAnswersAreNotPassedToWorkstations(t *testing.T) {
 				t.Errorf("%s: operation %d gets %d bytes, expected a proof without the padding",
 					name, request.Operation, sizeBytes)
 			}
-			if request.KnownSize > 0 && response.Prefix == nil {
+			if len(response.Prefixes) != len(request.KnownSizes) {
 				t.Errorf("%s: the opening has no prefix, expected that of an honest validator", name)
 			}
 		}

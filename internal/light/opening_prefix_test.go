@@ -11,9 +11,10 @@ import (
 
 func TestFaultySourceCannotWithholdThePrefixOfAnOpening(t *testing.T) {
 	for name, falsify := range map[string]func(*protocol.Response){
-		"omitted":    func(response *protocol.Response) { response.Prefix = nil },
-		"wrong root": func(response *protocol.Response) { response.Prefix.Root[0]++ },
-		"wrong size": func(response *protocol.Response) { response.Prefix.Size++ },
+		"omitted":    func(response *protocol.Response) { response.Prefixes = nil },
+		"incomplete": func(response *protocol.Response) { response.Prefixes = response.Prefixes[1:] },
+		"wrong root": func(response *protocol.Response) { response.Prefixes[0].Root[0]++ },
+		"wrong size": func(response *protocol.Response) { response.Prefixes[0].Size++ },
 	} {
 		fixture := newFixture(t).startMember()
 		key := fixture.own[0].Key
@@ -22,15 +23,15 @@ func TestFaultySourceCannotWithholdThePrefixOfAnOpening(t *testing.T) {
 		fixture.RequireNoError(err)
 		fixture.RunRound(fixture.Workstations...)
 		fixture.falsifyAnswers(func(response *protocol.Response) {
-			if response.Prefix != nil {
+			if response.Prefixes != nil {
 				falsify(response)
 			}
 		})
-		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSize: pinned.Size}
+		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSizes: []int64{pinned.Size, pinned.Size + 1}}
 		response := fixture.member.Call(key, request)
 		head, err := auditlog.ParseHead(response.Proof.GetCheckpoint())
 		fixture.RequireNoError(err)
-		if isExtension, err := auditlog.IsExtension(head, pinned, response.Prefix); !isExtension {
+		if isExtension, err := auditlog.IsExtension(head, pinned, response.FindPrefix(pinned.Size)); !isExtension {
 			t.Errorf("%s: the opening does not extend the pinned checkpoint: %v", name, err)
 		}
 	}
@@ -43,14 +44,14 @@ func TestOpeningIsServedIfNoValidatorHasThePrefix(t *testing.T) {
 	fixture.Intercept = func(envelope *nodetest.Envelope) {
 		if message := envelope.Message; message.Kind == wire.KindQueryAnswer {
 			answer := nodetest.Decode[protocol.QueryAnswer](message.Header)
-			answer.Response.Prefix = nil
+			answer.Response.Prefixes = nil
 			envelope.Message = wire.NewMessage(message.Kind, answer).WithBody(message.Body)
 		}
 	}
 	for _, knownSize := range []int64{-1, 1, 1 << 40} {
-		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSize: knownSize}
+		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSizes: []int64{knownSize}}
 		if response := fixture.member.Call(fixture.own[0].Key, request); response.Opening == nil {
-			t.Errorf("KnownSize %d gets refusal %v, expected the opening", knownSize, response.Refusal)
+			t.Errorf("size %d gets refusal %v, expected the opening", knownSize, response.Refusal)
 		}
 	}
 }

@@ -19,36 +19,41 @@ import (
 func (reader *reader) readOpening(minRound uint64) *answer {
 	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound}
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
-		response.Prefix = nil
+		response.Prefixes = nil
 		return trust.VerifyOpening(response, minRound)
 	})
 }
 
-// readPrefix reads the proof of the opening of the latest round, roundNumber, with the prefix of knownSize.
-func (reader *reader) readPrefix(roundNumber uint64, knownSize int64) *answer {
-	request := protocol.Request{Operation: protocol.GetOpening, Round: roundNumber, KnownSize: knownSize}
+// readPrefixes reads the proof of the opening of the latest round, roundNumber, with the prefixes of knownSizes.
+func (reader *reader) readPrefixes(roundNumber uint64, knownSizes []int64) *answer {
+	request := protocol.Request{Operation: protocol.GetOpening, Round: roundNumber, KnownSizes: knownSizes}
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
 		entry, err := verifyEntry[auditlog.Header](trust, response.Proof, auditlog.TypeRoundOpen, roundNumber)
 		if err != nil {
 			return nil, err
 		}
-		return entry, verifyPrefix(response, knownSize)
+		return entry, verifyPrefixes(&request, response)
 	})
 }
 
-// verifyPrefix requires that response, whose Proof is verified, proves the root of the first knownSize entries. Only
-// the workstation knows which root to expect.
-func verifyPrefix(response *protocol.Response, knownSize int64) error {
+// verifyPrefixes requires that response, whose Proof is verified, proves the root at each size of request, and drops
+// all other prefixes. Only the workstation knows which roots to expect.
+func verifyPrefixes(request *protocol.Request, response *protocol.Response) (verdict error) {
 	head, _ := auditlog.ParseHead(response.Proof.GetCheckpoint()) // verifyEntry has parsed it.
-	switch {
-	case knownSize < 1 || knownSize >= head.Size:
-		response.Prefix = nil
-		return nil
-	case response.Prefix == nil:
-		return errMissingPrefix
+	var verified []auditlog.Prefix
+	for _, size := range request.ListKnownSizes(head.Size) {
+		prefix := response.FindPrefix(size)
+		if prefix == nil {
+			verdict = errMissingPrefix
+			continue
+		}
+		if _, err := auditlog.IsExtension(head, auditlog.Head{Size: size}, prefix); err != nil {
+			return err
+		}
+		verified = append(verified, *prefix)
 	}
-	_, err := auditlog.IsExtension(head, auditlog.Head{Size: knownSize}, response.Prefix)
-	return err
+	response.Prefixes = verified
+	return verdict
 }
 
 // readRoster reads the roster that follows opening. The value is a *round.Roster.

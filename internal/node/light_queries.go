@@ -76,7 +76,7 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 		answer := protocol.QueryAnswer{Query: wire.HashBytes(message.Header), Response: *response}
 		body := *response.SelectBody(request.Operation)
 		*answer.Response.SelectBody(request.Operation) = nil
-		if request.KnownSize != 0 {
+		if len(request.KnownSizes) > 0 {
 			body = nil // The gateway has the opening, and lacks only a client's prefix.
 		}
 		node.Host.Send(from, wire.NewMessage(MessageTypes[message.Kind].AnswerKind, answer).WithBody(body))

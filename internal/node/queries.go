@@ -30,9 +30,8 @@ func (session *Session) answerOpening() {
 	response.Enrollment = FindEnrollment(state.Context, session.key)
 	gateway.AddOpeningTimes(&response, state.Context, node.Host, node.peers)
 	session.respondFromWorker(func(checkpoint string) *protocol.Response {
-		// The certifier has parsed the checkpoint, and the client does without a prefix that lies in a gap.
-		head, _ := auditlog.ParseHead(checkpoint)
-		response.Prefix, _ = node.log.ProvePrefix(request.KnownSize, head)
+		head, _ := auditlog.ParseHead(checkpoint) // The certifier has parsed the checkpoint.
+		response.AddPrefixes(request.Request, head, node.log.ProvePrefix)
 		return node.addProof(response, index, checkpoint)
 	})
 }

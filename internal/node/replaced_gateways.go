@@ -37,7 +37,7 @@ func (node *Node) listReplacedGateways(previous *Access) (keys []identity.Public
 func (node *Node) isOpeningQuery(query *protocol.Query) bool {
 	request := query.Request
 	return request.Operation == protocol.GetOpening && request.Round == node.state.Domain.Round &&
-		request.KnownSize == 0 && !request.IsRoundEnded
+		len(request.KnownSizes) == 0 && !request.IsRoundEnded
 }
 
 func (access *Access) isReplacedGateway(key identity.PublicKey) bool {

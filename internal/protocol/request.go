@@ -110,8 +110,9 @@ type Request struct {
 	Evidence *layerproof.Evidence `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
-	// KnownSize asks GetOpening for the Prefix of that size, with which the client checks that its receipts still hold.
-	// With GetCheckpoint, it makes a light gateway ask further validators before it answers with a smaller checkpoint.
+	// KnownSizes asks GetOpening for the Prefixes of those sizes, which show whether the client's receipts still hold.
+	KnownSizes []int64 `cbor:",omitempty"`
+	// KnownSize makes a light gateway ask further validators before it answers GetCheckpoint with a smaller checkpoint.
 	KnownSize int64 `cbor:",omitempty"`
 	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
 	NormLevels model.NormLevels `cbor:",omitempty"`
@@ -129,8 +130,10 @@ type Response struct {
 	// Epochs proves the epoch entries after Request.KnownEpoch, in order.
 	Epochs []auditlog.Proof `cbor:",omitempty"`
 	Proof  *auditlog.Proof  `cbor:",omitempty"`
-	// Prefix is that of the log of Proof at Request.KnownSize, if the validator holds it.
+	// Prefix is that of the log of Checkpoint at the end of Entries.
 	Prefix *auditlog.Prefix `cbor:",omitempty"`
+	// Prefixes holds those of the log of Proof at Request.KnownSizes, as far as the validator can prove them.
+	Prefixes []auditlog.Prefix `cbor:",omitempty"`
 	// Opening and Roster are the encodings whose digests the entry of Proof holds.
 	Opening    []byte      `cbor:",omitempty"`
 	Roster     []byte      `cbor:",omitempty"`

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	// scalarLimits holds a request without arrays. The largest holds a fingerprint for the most validators.
+	// scalarLimits holds a request without long arrays. The largest holds a fingerprint for the most validators.
 	scalarLimits = wire.Limits{MaxBytes: 4 << 10, MaxItemCount: 16}
 	// countersignLimits adds the evidence of two mask layers.
 	countersignLimits = wire.Limits{MaxBytes: scalarLimits.MaxBytes + layerproof.EvidenceSizeBytes, MaxItemCount: 16}
@@ -31,7 +31,7 @@ type requestType struct {
 }
 
 var requestTypes = map[Operation]requestType{
-	GetOpening:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.KnownSize, &r.IsRoundEnded} }},
+	GetOpening:       {scalarLimits, listOpeningArguments},
 	SubmitCheckIn:    {MemberRequestLimits, listCheckIn},
 	GetRoster:        {scalarLimits, listRound},
 	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.NormLevels, &r.IsRepeated} }},
@@ -58,6 +58,10 @@ var requestTypes = map[Operation]requestType{
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }
+
+func listOpeningArguments(request *Request) []any {
+	return []any{&request.Round, &request.KnownSizes, &request.IsRoundEnded}
+}
 
 func listRange(request *Request) []any { return []any{&request.Start, &request.End} }
 

@@ -21,12 +21,16 @@ type Progress struct {
 	Checkpoint string
 }
 
-// GetProgress returns what all verified entries, the pinned receipt and the latest epoch prove.
+// GetProgress returns what all verified entries, the pins and the latest epoch prove.
 func (trust *Trust) GetProgress() Progress {
 	trust.mutex.RLock()
 	defer trust.mutex.RUnlock()
-	progress := Progress{Epoch: trust.verifier.GetEpoch(), Round: max(trust.opening.round, trust.receipt.Round)}
-	checkpoints := []string{trust.opening.proof.GetCheckpoint(), trust.receipt.Checkpoint, trust.longestCheckpoint}
+	progress := Progress{Epoch: trust.verifier.GetEpoch(), Round: trust.opening.round}
+	checkpoints := []string{trust.opening.proof.GetCheckpoint(), trust.longestCheckpoint}
+	for _, pinned := range trust.pins {
+		progress.Round = max(progress.Round, pinned.Round)
+		checkpoints = append(checkpoints, pinned.Checkpoint)
+	}
 	for _, proof := range trust.verifier.ListEpochProofs(trust.verifier.GetEpoch() - 1) {
 		checkpoints = append(checkpoints, proof.GetCheckpoint())
 	}

@@ -26,8 +26,10 @@ type Trust struct {
 	// validators are those of the verifier's epoch, with the addresses of the latest opening.
 	validators []auditlog.EpochValidator
 	standbys   []auditlog.EpochValidator
-	receipt    pinnedReceipt
-	opening    provenOpening
+	// pins is oldest first.
+	pins          []pin
+	certifiedName CertifiedName
+	opening       provenOpening
 	// formerAddresses is a result of ListFormerAddresses for validators.
 	formerAddresses []auditlog.EpochValidator
 	// longestCheckpoint is the longest among those of the entries that this process has verified.

@@ -119,6 +119,7 @@ func (client *randomClient) makeRequest(connection *randomConnection) protocol.R
 	for _, index := range []*int64{&request.Start, &request.End, &request.KnownSize} {
 		*index = selectElement[int64](random, -1<<63, -1, 0, 1, 9, 1<<63-1)
 	}
+	request.KnownSizes = []int64{request.KnownSize, request.Start}
 	return request
 }
 

@@ -93,13 +93,13 @@ func (session *Session) answerRequest(request *protocol.Request, body []byte) *p
 		}
 		round := ledger.getCurrentRound()
 		head, _ := auditlog.ParseHead(ledger.checkpoint)
-		prefix, _ := ledger.log.ProvePrefix(request.KnownSize, head) // A size outside the log has none.
-		return &protocol.Response{
-			Prefix:     prefix,
+		response := &protocol.Response{
 			Proof:      ledger.proveEntry(round.openIndex),
 			Opening:    wire.Encode(round.opening),
 			Enrollment: session.enrollment,
 		}
+		response.AddPrefixes(request, head, ledger.log.ProvePrefix)
+		return response
 	case protocol.GetArtifact:
 		return &protocol.Response{Body: bytes.Clone(ledger.Model)}
 	case protocol.GetGovernance, protocol.ListModels:

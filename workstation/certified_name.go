@@ -1,0 +1,80 @@
+package workstation
+
+// Credit belongs to a name, which a replaced key may have held. So the entries of a round prove the absence of a credit
+// only to a client that knows its name from more than its gateway's word.
+
+import (
+	"context"
+	"errors"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+var errUncertifiedName = errors.New("one gateway's refusal proves nothing until the workstation's next credit, " +
+	"because its hospital's enrollments have changed")
+
+// getLatestOpening returns nil before the first round.
+func (client *Client) getLatestOpening() *submission.Opening {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.round == nil {
+		return nil
+	}
+	return client.round.opening
+}
+
+// recordCertifiedName takes a contribution with the signature of the client's key.
+func (client *Client) recordCertifiedName(credit *auditlog.Contribution) {
+	if opening := client.getLatestOpening(); opening != nil && opening.Domain.Round == credit.Round {
+		client.trust.SetCertifiedName(submission.CertifiedName{
+			Name: credit.Workstation, EnrollmentDigest: opening.GetEnrollmentDigest(client.hospital),
+		})
+	}
+}
+
+// listCertifiedNames returns what the latest credit and the genesis file certify.
+func (client *Client) listCertifiedNames() (names []submission.CertifiedName) {
+	if name := client.trust.GetCertifiedName(); name.Name != "" {
+		names = append(names, name)
+	}
+	founders := client.genesis.membership
+	if id, isFounder := client.genesis.directory.FindWorkstation(client.key.GetPublicKey()); isFounder {
+		own := []membership.Hospital{{Name: client.hospital}}
+		names = append(names, submission.CertifiedName{
+			Name:             founders.Workstations[id].Name,
+			EnrollmentDigest: membership.ComputeEnrollmentDigests(own, founders.Workstations)[0],
+		})
+	}
+	return names
+}
+
+// findCurrentName returns the name of the client's key in the latest verified round, which is not before round.
+func (attempt *attempt) findCurrentName(ctx context.Context, round uint64) (string, error) {
+	client := attempt.client
+	names, credit := client.listCertifiedNames(), client.latestCredit.Load()
+	if len(names) == 0 && credit == nil {
+		return "", errUncertifiedName
+	}
+	opening := client.getLatestOpening()
+	if opening == nil || opening.Domain.Round < round {
+		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: round})
+		if err == nil {
+			opening, err = client.trust.VerifyOpening(response, round)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	if credit != nil && credit.Round >= opening.Domain.Round {
+		return credit.Workstation, nil
+	}
+	for _, name := range names {
+		if name.EnrollmentDigest == opening.GetEnrollmentDigest(client.hospital) {
+			return name.Name, nil
+		}
+	}
+	return "", errUncertifiedName
+}
