@@ -255,7 +255,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A large founding manifest that protocol 3 had replaced could not be restored](bug-founding-manifest-replaced-before-upgrade.md) | |
 | [A failed write of the release record cost the shares and shards](bug-full-disk-deletes-shares.md) | |
 | [An agent logged its own full disk as a refusal](bug-full-disk-logged-as-refusal.md) | |
-| [Open: a gateway can hide a rewritten log by withholding the prefix](bug-gateway-withholds-the-prefix.md) | |
+| [A gateway could hide a rewritten log by withholding the prefix](bug-gateway-withholds-the-prefix.md) | |
 | [Partly open: gateways that share a link fill its queue](bug-gateways-share-a-link.md) | |
 | [With two mask layers, the grace period covered fewer than 16 faulty workstations](bug-grace-period-with-two-layers.md) | |
 | [After a clipped round, the noise ruined matrices in unequal units](bug-growing-lines-taken-for-static.md) | |
@@ -357,7 +357,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A state_dict lacked the versions of its modules](bug-state-dict-lacks-module-versions.md) | |
 | [A stopped command blocked a member's other commands](bug-stopped-command-blocks-a-member.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
-| [A faulty validator could deny the credit of a replaced key (partly fixed)](bug-validator-denies-a-replaced-keys-credit.md) | |
+| [A faulty validator could deny the credit of a replaced key](bug-validator-denies-a-replaced-keys-credit.md) | |
 | [Concurrent commands used up a member's actions](bug-concurrent-commands-spend-a-members-quota.md) | |
 | [A member's workstations never learned the outcome of a lost round](bug-serial-receipt-searches-outlast-proofs.md) | |
 | [Proofs of absence still cost current rounds behind a member's slow link (partly fixed)](bug-proofs-of-absence-fill-a-members-link.md) | |

@@ -1,4 +1,4 @@
-# A faulty validator could deny the credit of a replaced key (partly fixed)
+# A faulty validator could deny the credit of a replaced key
 
 - **Found by** a model, while it fixed [the substituted receipt](bug-validator-substitutes-a-colleagues-receipt.md). Only a test has shown it.
 - **Symptom.** `GetReceipt` gave a final `late` for a round that an earlier key of the name had earned. The log was right.
@@ -10,6 +10,7 @@
   and `TestNewKeyLearnsOfAMissingCreditBeforeItsFirstCredit`.
 - **Cost.** Until it has earned or [restored](bug-search-for-refusals-delays-missed-rounds.md) a receipt, such a client asks f+1 validators about each uncredited round. Behind a firewall that drops packets, that took 3.4 s in virtual time.
   A client that has no receipt of its new name yet needs f+1 refusals for a round in which another key earned under its former name.
-- **Open.** Before its first receipt of the name, a client can still be misled if it reaches no honest validator, or if its key is certified under another name.
-  To require f+1 refusals there would leave a client behind a firewall without an outcome.
-  `TestOnlyGatewayCannotDenyAReplacedKeysCreditBeforeTheFirstCredit` is expected to fail.
+- **Second fix.** That left a client that reaches no honest validator, or whose key is certified under another name. A proof now counts only while the opening states
+  the enrollment digest under which the name was certified, which `trust.json` keeps. Otherwise the outcome stays `unknown` until f+1 refusals or the next credit.
+  Behind a firewall, any change of the hospital's enrollments therefore delays the checks of missed rounds until the next credit. So does the upgrade, once.
+  `TestOnlyGatewayCannotDenyAReplacedKeysCreditBeforeTheFirstCredit` and `TestGatewayCannotDenyTheCreditOfANameThatACertifiedKeyHasTaken` failed before.

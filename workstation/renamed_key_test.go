@@ -191,7 +191,8 @@ func TestGatewayCannotDenyTheCreditOfANameThatACertifiedKeyHasTaken(t *testing.T
 			HandleRequest(t.Context(), &protocol.Request{Operation: protocol.GetOpening}, nil).Proof
 		colleagueRound := cluster.joinRound(3, cluster.newClient(10, Config{}))[0]
 		requireValue(colleagueRound.Submit(t.Context(), cluster.Model))
-		cluster.swapNames(0, 10)
+		cluster.EditWorkstation(0, func(enrolled *membership.Workstation) { enrolled.Key[0]++ })
+		cluster.EditWorkstation(10, func(enrolled *membership.Workstation) { enrolled.Key = publicKey })
 		cluster.EndRound(auditlog.OutcomePublished)
 		cluster.setBehavior(restrictTo(editResponse(func(response *protocol.Response) {
 			*response = protocol.Response{Refusal: &protocol.Refusal{Code: protocol.RefusalLate}, Proof: opening}

@@ -6,6 +6,14 @@ var trustBugs = []bug{{
 	original: "&& source.opening.Domain.Epoch == verifier.GetEpoch()", replacement: "",
 	detectors: []string{"cli.TestEndedEpochSuppliesNoModelIfOneValidatorIsHonest"},
 }, {
+	name: "a receipt replaces unproven pins", file: "client/submission/pins.go",
+	original: "addPin(slices.Clone(trust.pins), ", replacement: "addPin(nil, ",
+	detectors: []string{"../workstation.TestWithheldPrefixesAreCheckedAtTheNextHonestAnswer"},
+}, {
+	name: "a name outlives its enrollments", file: "../workstation/certified_name.go",
+	original: "name.EnrollmentDigest == opening.GetEnrollmentDigest(client.hospital)", replacement: "true",
+	detectors: []string{"../workstation.TestGatewayCannotDenyTheCreditOfANameThatACertifiedKeyHasTaken"},
+}, {
 	name: "any validator confirms the epoch", file: "../workstation/epoch_poll.go",
 	original: "gateway.Hospital == client.hospital && ", replacement: "",
 	detectors: []string{"../workstation.TestOwnValidatorThatCatchesUpReplacesThePollOnlyForItsConfirmedEpoch"},
