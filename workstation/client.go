@@ -47,6 +47,12 @@ type Config struct {
 	// BootstrapPeer is KEY@HOST:PORT of a current validator, from which the client learns the others. It is needed
 	// only if no validator of the genesis file has kept its key and address. Its answers are verified like all others.
 	BootstrapPeer string
+	// AllowedPrivacy, unless it is empty, lists the only privacy policies under which the client checks in. The hospital
+	// must also have accepted the policy.
+	AllowedPrivacy []string
+	// HospitalKey is the public key of the hospital's validator or gateway. It is needed only if that key has been
+	// replaced, and the new one then accepts a weaker privacy policy.
+	HospitalKey string
 	// SilenceTimeout is the time without a heartbeat after which a validator counts as failed. The default is 3 s.
 	SilenceTimeout time.Duration
 	// WrapRoundTripper wraps the HTTP exchange that opens each connection.
@@ -76,6 +82,7 @@ type Client struct {
 	diagnosis       diagnosisLog
 	rollback        rollbackState
 	enrollmentVotes *enrollmentVotes
+	privacy         privacyRules
 	// latestCredit is the verified contribution of the highest round that the client's key has signed, or nil.
 	latestCredit atomic.Pointer[auditlog.Contribution]
 	// historyCheckRound is the latest round in which verifyHistory has asked further gateways.
@@ -113,6 +120,10 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	privacy, err := newPrivacyRules(config, hospital)
+	if err != nil {
+		return nil, err
+	}
 	trust, err := loadTrust(config)
 	if err != nil {
 		return nil, err
@@ -141,6 +152,7 @@ func NewClient(config Config) (*Client, error) {
 		trustSaver:    trustSaver{save: config.SaveTrust},
 
 		ownAddress:      config.Address,
+		privacy:         privacy,
 		enrollmentVotes: newEnrollmentVotes(config.Genesis, config.Key.private.GetPublicKey()),
 	}
 	client.epochPolledUnixMillis.Store(config.Genesis.foundedUnixMillis)
@@ -238,6 +250,7 @@ func (client *Client) enterRound(
 			periodEnd:     time.Now().Add(response.Remaining),
 
 			isPhaseTrusted: isFromOwnGateway,
+			privacyRefusal: client.checkPrivacy(opening, response.Enrollment.Name),
 		}
 	}
 	return client.round, nil

@@ -1,13 +1,52 @@
 package workstation
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
+
+// privacyRules decides under which policies a client checks in.
+type privacyRules struct {
+	source  submission.AcceptanceSource
+	allowed []string
+}
+
+func newPrivacyRules(config Config, hospital string) (rules privacyRules, err error) {
+	rules.source = submission.AcceptanceSource{Hospital: hospital, Founding: config.Genesis.membership}
+	rules.allowed = slices.Clone(config.AllowedPrivacy)
+	for _, name := range rules.allowed {
+		if err := membership.Privacy(name).CheckIsChoice(); err != nil {
+			return rules, fmt.Errorf("allowed_privacy: %w", err)
+		}
+	}
+	if config.HospitalKey != "" {
+		rules.source.ConfirmedKey, err = identity.ParsePublicKey(config.HospitalKey)
+		if err != nil {
+			return rules, fmt.Errorf("hospital_key: %w", err)
+		}
+	}
+	return rules, nil
+}
+
+// checkPrivacy returns the result of Round.CheckPrivacy for the workstation with name.
+func (client *Client) checkPrivacy(opening *submission.Opening, name string) error {
+	if err := client.trust.CheckAcceptance(opening, client.privacy.source); err != nil {
+		return err
+	}
+	privacy := string(opening.Settings.GetPrivacy())
+	switch allowed := client.privacy.allowed; {
+	case len(allowed) > 0 && !slices.Contains(allowed, privacy):
+		return fmt.Errorf("the ledger has privacy=%s, but this workstation's allowed_privacy is %q", privacy, allowed)
+	case !opening.Settings.NewCohortFilter()(name):
+		return fmt.Errorf("the ledger has privacy=cohort, and workstation %q is not in the cohort", name)
+	}
+	return nil
+}
 
 // checkClipping refuses a clipped update under membership.PrivacyCohort. Its factor would be a weight that changes
 // between rounds, and other hospitals could move it with the model that they help to train.
@@ -27,8 +66,4 @@ func (round *Round) GetPrivacy() string { return string(round.opening.Settings.G
 
 // CheckPrivacy returns why the round's policy keeps this workstation out, or nil. CheckIn then has OutcomeRefused and
 // sends nothing. The usual reason is a policy that is weaker than the one that the hospital has accepted.
-func (round *Round) CheckPrivacy() error {
-	client := round.client
-	source := submission.AcceptanceSource{Hospital: client.hospital, Founding: client.genesis.membership}
-	return cmp.Or(client.trust.CheckAcceptance(round.opening, source), client.saveTrust())
-}
+func (round *Round) CheckPrivacy() error { return round.privacyRefusal }

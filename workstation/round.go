@@ -27,6 +27,7 @@ type Round struct {
 	periodEnd     time.Time
 	// isPhaseTrusted reports that the own hospital has stated phase.
 	isPhaseTrusted bool
+	privacyRefusal error
 	// uploadEnd is Roster.Deadline, or nil.
 	uploadEnd atomic.Pointer[time.Time]
 	// roster is the latest verified one, or nil.
@@ -138,8 +139,8 @@ func (round *Round) checkEligibility() error {
 	// NewParticipation has found the hospital.
 	hospital := round.opening.Hospitals[membership.FindHospital(round.opening.Hospitals, round.enrollment.Hospital)]
 	switch {
-	case round.CheckPrivacy() != nil:
-		return round.CheckPrivacy()
+	case round.privacyRefusal != nil:
+		return round.privacyRefusal
 	case round.opening.IsPaused:
 		return errors.New("training is paused")
 	case hospital.IsSuspended:

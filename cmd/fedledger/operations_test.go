@@ -81,12 +81,16 @@ func TestGovernanceScripts(t *testing.T) {
 	names := []string{
 		"claims_and_approvals", "idle_consortium", "invitation", "model_and_pause", "model_export", "moved_founders",
 		"rewritten_log", "descriptor_limit", "revoked_key", "damaged_service_files", "doctor_without_quorum",
+		"privacy_policy", "privacy_refusal",
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runScript(t, strings.Join(blocks[:foundingBlockCount], "")+readFile(t,
-				"testdata", "functions.sh")+readFile(t, "testdata", name+".sh"))
+			founding := strings.Join(blocks[:foundingBlockCount], "")
+			if name == "privacy_refusal" {
+				founding = strings.Replace(founding, "privacy=exact", "privacy=cohort --set norm_limit=4", 1)
+			}
+			runScript(t, founding+readFile(t, "testdata", "functions.sh")+readFile(t, "testdata", name+".sh"))
 		})
 	}
 }

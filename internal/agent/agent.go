@@ -135,13 +135,15 @@ func newAgent(options Options) (*agent, error) {
 	client, err := directory.newClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
-		Genesis:       genesis,
-		Key:           key,
-		Hospital:      configuration.Hospital,
-		Address:       configuration.ValidatorAddress,
-		BootstrapPeer: configuration.BootstrapPeer,
-		Logger:        logger,
-		SaveTrust:     options.saveTrust,
+		Genesis:        genesis,
+		Key:            key,
+		Hospital:       configuration.Hospital,
+		Address:        configuration.ValidatorAddress,
+		BootstrapPeer:  configuration.BootstrapPeer,
+		AllowedPrivacy: configuration.AllowedPrivacy,
+		HospitalKey:    configuration.HospitalKey,
+		Logger:         logger,
+		SaveTrust:      options.saveTrust,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)

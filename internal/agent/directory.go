@@ -40,6 +40,8 @@ type Config struct {
 	ValidatorAddress string     `toml:"validator_address" comment:"host:port of the hospital's validator, if not the address on the ledger."`
 	BootstrapPeer    string     `toml:"bootstrap_peer" comment:"KEY@HOST:PORT of a current validator. Needed only if those of the genesis file have all moved."`
 	SampleCount      uint32     `toml:"sample_count" comment:"The number of training samples, until the trainer reports one. With 0, the first round trains before it checks in."`
+	AllowedPrivacy   []string   `toml:"allowed_privacy" comment:"If not empty, the only privacy policies under which the workstation takes part, such as ['cohort']."`
+	HospitalKey      string     `toml:"hospital_key" comment:"The hospital's public key. Needed only if it was replaced, and the new one accepts a weaker privacy policy."`
 	LogLevel         slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 }
 

@@ -29,6 +29,7 @@ var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 var bugs = slices.Concat(
 	remoteChainBugs,
 	safetyBugs, aggregateBugs, privacyBugs, creditBugs, deadlineBugs, livenessBugs, failoverBugs,
+	policyBugs,
 	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, dataLossBugs, trustBugs, upgradeBugs,
 )
 
