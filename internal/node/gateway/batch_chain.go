@@ -41,8 +41,25 @@ func (batch *batch) endIfObsolete() {
 			// The validators return the slot without a verdict.
 			delete(sealer.slots.deliveries, batch.digest)
 		}
-		sealer.bundles.endBundle(batch.bundle)
+		batch.cancel()
+	case status == round.BatchPending && batch.isWastingLink():
+		batch.cancel()
 	}
+}
+
+func (batch *batch) cancel() {
+	if batch.isDelivered() {
+		batch.delivery.disperser.Cancel()
+	}
+	batch.sealer.bundles.endBundle(batch.bundle)
+}
+
+// isWastingLink reports whether the batch is in transit on a slow link although the ledger will reject it, because
+// another gateway has credited a member. Without that rejection its slot stays used, so others must be free.
+func (batch *batch) isWastingLink() bool {
+	sealer := batch.sealer
+	return batch.state == bundleDelivering && len(batch.delivery.payloads) == 0 && sealer.isLinkSlow() &&
+		slices.ContainsFunc(batch.members, sealer.isFinalized) && sealer.slots.countFreeSlots(batch.hospital) > 2
 }
 
 func (gateway *Gateway) newFetcher() *repair.Fetcher {

@@ -138,6 +138,11 @@ func (environment *environment) computeUploadEnd() time.Time {
 	return getLater(deadline, environment.Host.Now().Add(lastSealTime.Sub(deadline)))
 }
 
+// isLinkSlow reports whether a batch takes longer on the own uplink than to prepare.
+func (environment *environment) isLinkSlow() bool {
+	return computeSendTime(environment.Round, environment.Host.GetLinkRates().Send) > membership.MinBatchTime
+}
+
 // computeDueSealTime returns when to seal the ready updates of hospital in a due phase. The zero time means at once.
 func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule sealingRule, waiting backlog) time.Time {
 	dueAt, lastSealTime := sealer.Timer.GetDueTime(), sealer.computeLastSealTime()
@@ -149,10 +154,12 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 	mayRepeat := waiting.missingCount > 0 &&
 		(waiting.lastRequestAt.After(dueAt) || sealer.Timer.AwaitsRepeatedUploads())
 	switch {
+	case rule.isDispersing && sealer.isLinkSlow():
+		return lastSealTime // Another batch would only queue, and later updates would need a third.
 	case waiting.readyCount >= rule.maxSize, (wasReady || waiting.isRebuilding) && rule.freeSlotCount > 1:
 		return time.Time{}
 	case isAnyIncomplete, rule.isDispersing && !wasReady:
-		return lastSealTime // An event ends either wait sooner. During a dispersal, another batch would only queue.
+		return lastSealTime // An event ends each wait sooner.
 	case !mayRepeat || waiting.isRebuilding:
 		return time.Time{}
 	}

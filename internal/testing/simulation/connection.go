@@ -86,13 +86,17 @@ func (connection *connection) send(request protocol.Request, body []byte, use fu
 			connection.transferBytes(process.validator, home, len(response.Body), latency, func() { use(response) })
 		})
 	}
-	latency := connection.drawLatency()
-	connection.transferBytes(home, process.validator, len(body), latency, func() {
+	finishTransfer := func() {
 		if body != nil && connection.onBodySent != nil {
 			connection.onBodySent()
 		}
 		process.runEvent(handleRequest)
-	})
+	}
+	if len(body) >= minStreamedBytes && home.getSite() != process.getSite() {
+		connection.streamBody(body, finishTransfer)
+		return
+	}
+	connection.transferBytes(home, process.validator, len(body), connection.drawLatency(), finishTransfer)
 }
 
 // call is send that waits for the response. A timeout or a broken connection gives protocol.RefusalUnavailable.

@@ -13,17 +13,17 @@ import (
 
 var sweepsLargeModel = flag.Bool("large-model-sweep", false, "sweep the failures around the deadline at full size")
 
-// largeParameterCount on a link of 1 Mbit/s takes as long as 100 million parameters on 30 Mbit/s.
-const largeParameterCount = 100_000_000 / 30
+// The links carry each body bodyScale times over, so the model's size and the approved rates are divided by it.
+const bodyScale, largeParameterCount = 30, 100_000_000 / 30
 
 const slowLinkSubmitTimeout = time.Minute
 
-// newSlowLinkSchedule gives the hospital with the standby 1 Mbit/s, and the others 3, as actual and approved rates. One
-// of its batches is in transit at the deadline, and two further uploads end just before it.
+// newSlowLinkSchedule gives the hospital with the standby 30 Mbit/s, and the others 90, as actual and approved rates.
+// One of its batches is in transit at the deadline, and two further uploads end just before it.
 func newSlowLinkSchedule(parameterCount int) *simulation.Schedule {
 	schedule, hospital := newStandbySchedule(1, 1)
 	schedule.ParameterCount = parameterCount
-	schedule.BodyScale = 1
+	schedule.BodyScale = bodyScale
 	schedule.CancelsTransfersOnCrash = true
 	schedule.Settings.SubmitTimeout = membership.Duration(slowLinkSubmitTimeout)
 	for index := range schedule.Hospitals {
@@ -31,7 +31,8 @@ func newSlowLinkSchedule(parameterCount int) *simulation.Schedule {
 	}
 	hospital.ApprovedMbitPerSecond = 1
 	for index := range schedule.Hospitals {
-		schedule.Hospitals[index].LinkBytesPerSecond = 125_000 * int(schedule.Hospitals[index].ApprovedMbitPerSecond)
+		other := &schedule.Hospitals[index]
+		other.LinkBytesPerSecond = bodyScale * 125_000 * int(other.ApprovedMbitPerSecond)
 	}
 	hospital.UploadLeads = []time.Duration{20 * time.Second, 3 * time.Second, 300 * time.Millisecond}
 	return schedule
@@ -87,4 +88,15 @@ func checkFailureAroundDeadline(t *testing.T, parameterCount int, fault simulati
 			t.Errorf("hasStandby=%t: the fault causes no failover", hasStandby)
 		}
 	}
+}
+
+// The validator resumes its batch while the standby sends those of the repeated uploads over the same link.
+func TestPausedGatewayAndItsStandbyShareASlowLink(t *testing.T) {
+	t.Parallel()
+	schedule := newSlowLinkSchedule(largeParameterCount)
+	schedule.Faults = []simulation.Fault{{
+		Kind: simulation.FaultPause, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{standbyHospital},
+		Delay: slowLinkSubmitTimeout - time.Second, Duration: 5 * time.Second,
+	}}
+	requireCount(t, runSchedule(t, schedule), "receipts", workstationsPerRound)
 }
