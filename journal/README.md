@@ -42,6 +42,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Erasure code, fingerprints and field kernels](erasure-code-kernels.md) | |
 | [The hash of updates and shards](bulk-hash.md) | |
 | [The connectivity rule](connectivity-rule.md) | |
+| [A model's trial of the connectivity rule, tied models and outputs](trial-of-connectivity-models-and-outputs.md) | |
 
 ## Models and investigations
 

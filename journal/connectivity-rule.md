@@ -16,7 +16,8 @@ The manual promised 410. Under differential privacy, such a part would carry onl
 | The same, with f+1 hospital-disjoint paths wherever edges do not suffice | Chosen |
 
 **Rule.** A *group* is a maximal set of one hospital's credited workstations that internal edges connect. The invariant is that the joined groups stay
-connected to each other without any f hospitals. The group with the most adjacent joined hospitals joins next, if
+connected to each other without any f hospitals. Each hospital's largest group precedes the other groups that case 1 does not yet admit,
+and otherwise the group with the most adjacent joined hospitals is next. It joins if
 
 1. it is adjacent to joined groups of f+1 hospitals; or
 2. joined groups span f+1 hospitals, and f+1 paths through distinct hospitals lead to them; or
@@ -26,7 +27,9 @@ In each case one edge or path survives any f hospitals. Otherwise the round abor
 Paths use only each hospital's largest group, since disjointness by hospital is otherwise no flow problem.
 With one group in each hospital this is Even's test of vertex connectivity, and exact.
 
-f hospitals cannot force an abort while the honest workstations are credited: each honest hospital is then one group, and any group, however small, is adjacent to at least f+1 of those.
+f hospitals cannot force an abort while the honest workstations are credited: each honest hospital is then one group, the largest groups stay connected
+without any f, and any other group is adjacent to at least f+1 honest ones. The first version lacked the precedence of largest groups, and
+[f hospitals could](trial-of-connectivity-models-and-outputs.md).
 
 **Measured.**
 

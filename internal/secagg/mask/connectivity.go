@@ -1,6 +1,9 @@
 package mask
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // FindSeparable returns a credited member that faultLimit hospitals might separate from other credited members. They
 // could then unmask the sum of each part. If there is none, the credited members outside any faultLimit hospitals are
@@ -18,10 +21,14 @@ func (graph *Graph) FindSeparable(isCredited []bool, faultLimit int) (position i
 	adjacentCounts := make([]int, len(groups))
 	isCounted := make([]bool, len(groups)*hospitalCount)
 	for range groups {
-		next := -1
-		for index := range groups {
-			if !isJoined[index] && (next < 0 || adjacentCounts[index] > adjacentCounts[next]) {
-				next = index
+		next, nextPriority := -1, math.MinInt
+		for index, priority := range adjacentCounts {
+			// No path ends in a hospital's smaller group, so the first faultLimit+1 joined groups must be largest ones.
+			if priority <= faultLimit && !groups[index].isLargest {
+				priority -= hospitalCount
+			}
+			if !isJoined[index] && priority > nextPriority {
+				next, nextPriority = index, priority
 			}
 		}
 		switch {
