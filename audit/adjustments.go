@@ -1,49 +1,44 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
 )
 
-// firstCountingProtocol is the first protocol version whose results count clipped contributions and changed weights.
+// firstCountingProtocol is the first protocol version whose contributions state their clipping and their weight.
 const firstCountingProtocol = 5
 
-// adjustments counts the contributions of a round that do not enter its mean as in plain federated averaging.
+// adjustments describes the contributions of a round that do not enter its mean as in plain federated averaging.
 type adjustments struct {
-	// WeightCap and WeightFloor are those of the roster.
-	WeightCap, WeightFloor                     uint32
-	ClippedCount, CappedCount, BelowFloorCount int
+	// WeightCap is that of the roster.
+	WeightCap uint32
+	// Counts has only the fields that AddContribution sets.
+	Counts auditlog.RoundResult
 }
 
-func (counts *adjustments) addContribution(contribution *auditlog.Contribution) {
-	if contribution.IsClipped {
-		counts.ClippedCount++
+func (state *ledgerState) countAdjustments(contribution *auditlog.Contribution) error {
+	weight, weightCap := cmp.Or(contribution.Weight, contribution.SampleCount), state.Adjustments.WeightCap
+	if state.RoundProtocol >= firstCountingProtocol && weightCap != 0 && weight > weightCap {
+		return fmt.Errorf("workstation %q has the weight %d, expected at most the roster's weight_cap of %d",
+			contribution.Workstation, weight, weightCap)
 	}
-	if counts.WeightCap != 0 && contribution.SampleCount > counts.WeightCap {
-		counts.CappedCount++
-	}
-	if contribution.SampleCount < counts.WeightFloor {
-		counts.BelowFloorCount++
-	}
+	state.Adjustments.Counts.AddContribution(contribution)
+	return nil
 }
 
-// checkAdjustments can only bound the raised weights, because the log holds only the digest of the list of those.
 func (state *ledgerState) checkAdjustments(result *auditlog.RoundResult) error {
-	counts := state.Adjustments
-	if state.RoundProtocol < firstCountingProtocol {
-		counts = adjustments{}
+	listCounts := func(result *auditlog.RoundResult) [3]int {
+		return [3]int{result.ClippedCount, result.WeightCappedCount, result.WeightRaisedCount}
 	}
-	switch {
-	case result.ClippedCount != counts.ClippedCount || result.WeightCappedCount != counts.CappedCount:
-		return fmt.Errorf("round %d states %d clipped and %d weight-capped contributions, but has %d and %d",
-			result.Round, result.ClippedCount, result.WeightCappedCount, counts.ClippedCount, counts.CappedCount)
-	case result.WeightRaisedCount < 0 || result.WeightRaisedCount > counts.BelowFloorCount:
-		return fmt.Errorf("round %d states %d raised weights, but has %d contributions below the weight floor",
-			result.Round, result.WeightRaisedCount, counts.BelowFloorCount)
-	case result.IsRepeated && (result.Outcome != auditlog.OutcomeAborted || counts.ClippedCount < 2):
-		return fmt.Errorf("round %d is repeated with outcome %q and %d clipped contributions, expected %q and at least 2",
-			result.Round, result.Outcome, counts.ClippedCount, auditlog.OutcomeAborted)
+	if stated, actual := listCounts(result), listCounts(&state.Adjustments.Counts); stated != actual {
+		return fmt.Errorf("round %d states %v contributions that are clipped, weight-capped and weight-raised, "+
+			"but has %v", result.Round, stated, actual)
+	}
+	if result.IsRepeated && (result.Outcome != auditlog.OutcomeAborted || result.ClippedCount < 2) {
+		return fmt.Errorf("round %d is repeated with outcome %q and %d clipped contributions, expected %q and at "+
+			"least 2", result.Round, result.Outcome, result.ClippedCount, auditlog.OutcomeAborted)
 	}
 	return nil
 }

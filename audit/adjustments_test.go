@@ -7,19 +7,19 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// writeAdjustedRound credits 3 workstations of testSampleCount samples, of which 2 have signed as clipped.
-func writeAdjustedRound(roster auditlog.Roster, result auditlog.RoundResult, statedClippedCount int) *testLog {
+// writeAdjustedRound credits 3 workstations of 100 samples, of which 2 have signed as clipped.
+func writeAdjustedRound(weightCap, weight uint32, result auditlog.RoundResult, statedClippedCount int) *testLog {
 	genesis := newTestGenesis(3)
 	genesis.parsed.Version = firstCountingProtocol
 	log := newTestLog(genesis)
-	roster.Header, roster.WorkstationCount = log.newHeader(auditlog.TypeRoster), 3
-	log.appendEntry(roster)
+	log.appendEntry(auditlog.Roster{Header: log.newHeader(auditlog.TypeRoster), WorkstationCount: 3, WeightCap: weightCap})
 	for index := range 3 {
 		key := deriveKey(getWorkstationName(index))
 		entry := log.newContribution(getWorkstationName(index), getHospitalName(index), key)
 		entry.IsClipped = index < 2
 		entry.Signature = key.Sign(protocol.ComputeEntryDigest(log.domain, &entry))
 		entry.IsClipped = index < statedClippedCount
+		entry.Weight = weight
 		log.appendEntry(entry)
 	}
 	result.Header = log.newHeader(auditlog.TypeRoundResult)
@@ -32,22 +32,21 @@ func writeAdjustedRound(roster auditlog.Roster, result auditlog.RoundResult, sta
 
 func TestCountsOfClippedUpdatesAndChangedWeightsAreVerified(t *testing.T) {
 	type result = auditlog.RoundResult
-	plain, capped := auditlog.Roster{WeightCap: testSampleCount}, auditlog.Roster{WeightCap: testSampleCount - 1}
-	raised := auditlog.Roster{WeightCap: 2 * testSampleCount, WeightFloor: testSampleCount + 1}
 	for name, test := range map[string]struct {
 		log           *testLog
 		expectedError string
 	}{
-		"repeated":        {writeAdjustedRound(plain, result{ClippedCount: 2, IsRepeated: true}, 2), ""},
-		"capped":          {writeAdjustedRound(capped, result{ClippedCount: 2, WeightCappedCount: 3}, 2), ""},
-		"raised":          {writeAdjustedRound(raised, result{ClippedCount: 2, WeightRaisedCount: 1}, 2), ""},
-		"hidden clipping": {writeAdjustedRound(plain, result{ClippedCount: 1}, 2), "but has 2 and 0"},
-		"hidden cap":      {writeAdjustedRound(capped, result{ClippedCount: 2}, 2), "but has 2 and 3"},
-		"false floor":     {writeAdjustedRound(plain, result{ClippedCount: 2, WeightRaisedCount: 1}, 2), "1 raised"},
-		"removed flag":    {writeAdjustedRound(plain, result{ClippedCount: 1}, 1), "the signature is not by"},
-		"added flag":      {writeAdjustedRound(plain, result{ClippedCount: 3}, 3), "the signature is not by"},
+		"repeated":        {writeAdjustedRound(100, 0, result{ClippedCount: 2, IsRepeated: true}, 2), ""},
+		"capped":          {writeAdjustedRound(99, 99, result{ClippedCount: 2, WeightCappedCount: 3}, 2), ""},
+		"raised":          {writeAdjustedRound(200, 101, result{ClippedCount: 2, WeightRaisedCount: 3}, 2), ""},
+		"hidden clipping": {writeAdjustedRound(100, 0, result{ClippedCount: 1}, 2), "but has [2 0 0]"},
+		"hidden cap":      {writeAdjustedRound(99, 99, result{ClippedCount: 2}, 2), "but has [2 3 0]"},
+		"false floor":     {writeAdjustedRound(100, 0, result{ClippedCount: 2, WeightRaisedCount: 1}, 2), "states [2 0 1]"},
+		"ignored cap":     {writeAdjustedRound(99, 0, result{ClippedCount: 2}, 2), "weight_cap of 99"},
+		"removed flag":    {writeAdjustedRound(100, 0, result{ClippedCount: 1}, 1), "the signature is not by"},
+		"added flag":      {writeAdjustedRound(100, 0, result{ClippedCount: 3}, 3), "the signature is not by"},
 		"repeated after a release": {
-			writeAdjustedRound(plain, result{ClippedCount: 2, IsRepeated: true, Outcome: auditlog.OutcomeFailed}, 2),
+			writeAdjustedRound(100, 0, result{ClippedCount: 2, IsRepeated: true, Outcome: auditlog.OutcomeFailed}, 2),
 			"is repeated with outcome",
 		},
 	} {

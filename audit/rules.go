@@ -113,7 +113,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	case *auditlog.Roster:
 		state.Stage, state.RosterCount = stageSubmit, body.WorkstationCount
 		state.RosterDigest = body.RosterDigest
-		state.Adjustments = adjustments{WeightCap: body.WeightCap, WeightFloor: body.WeightFloor}
+		state.Adjustments = adjustments{WeightCap: body.WeightCap}
 	case *auditlog.Contribution:
 		return state.creditContribution(body)
 	case *auditlog.RoundResult:
@@ -235,7 +235,9 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 	workstation.LastCreditedRound = contribution.Round
 	workstation.LastBinding = contribution.BatchBinding
 	state.CreditCount++
-	state.Adjustments.addContribution(contribution)
+	if err := state.countAdjustments(contribution); err != nil {
+		return err
+	}
 	state.SampleCount += uint64(contribution.SampleCount)
 	return state.chargeSampleQuota(contribution)
 }

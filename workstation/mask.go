@@ -59,6 +59,7 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	}
 	update.clipping = &Clipping{clipping.Norm, clipping.Factor, clipping.StatisticsFactor, clipping.TensorFactors}
 	update.normLevels = clipping.Levels
+	update.masked.IsClipped = clipping.IsClipped()
 	return update, nil
 }
 

@@ -35,7 +35,7 @@ type Options struct {
 	Directory Directory
 	// Command is the trainer's program and arguments. If it is empty, the agent serves a trainer on its socket.
 	Command []string
-	// LastRound is the round after which Run returns. With 0 there is none.
+	// LastRound is the round after which Run returns. With 0 there is none. Each repeated round adds 1.
 	LastRound uint64
 	// Stdout receives the command's output. Stderr receives its errors and the agent's log, concurrently.
 	Stdout, Stderr io.Writer
@@ -66,6 +66,8 @@ type agent struct {
 	overrunCount int
 	// ignoredTensorNames lists the tensors that reportIgnoredTensors has logged.
 	ignoredTensorNames []string
+	// held is nil unless an update of a repeated round has not been applied yet.
+	held *heldUpdate
 	// reporters holds the failure reports in progress.
 	reporters sync.WaitGroup
 }
@@ -206,17 +208,16 @@ func (agent *agent) runRoundsAfter(ctx context.Context, lastRecord *Record) erro
 		}
 	}
 	previousRound := lastRecord.Round
-	lastRound := agent.getLastRound()
-	if previousRound == lastRound && slices.Contains(agent.backlog.listRounds(), lastRound) {
-		_, err := agent.waitForResult(ctx, lastRound)
+	if previousRound == agent.getLastRound() && slices.Contains(agent.backlog.listRounds(), previousRound) {
+		_, err := agent.waitForResult(ctx, previousRound)
 		return err
 	}
-	for previousRound < lastRound {
+	for previousRound < agent.getLastRound() {
 		round, err := agent.waitForRound(ctx, previousRound+1)
 		if err != nil {
 			return err
 		}
-		if previousRound = round.GetNumber(); previousRound <= lastRound {
+		if previousRound = round.GetNumber(); previousRound <= agent.getLastRound() {
 			if err := agent.runRound(ctx, round, nil); err != nil {
 				return err
 			}

@@ -32,6 +32,8 @@ import (
 const (
 	hospitalCount   = 4
 	testSampleCount = 10
+	// testNormLimit is fixed, so that no round is repeated.
+	testNormLimit = 1024
 	// shortTimeout is for a phase that a test leaves incomplete, and longTimeout for all others.
 	shortTimeout = 6 * time.Second
 	longTimeout  = 2 * time.Minute
@@ -107,6 +109,7 @@ func (cluster *testCluster) foundConsortium(
 	settings := &consortium.Settings
 	settings.RoundPeriod, settings.CheckInTimeout, settings.SubmitTimeout = 0, membership.Duration(checkInTimeout),
 		membership.Duration(submitTimeout)
+	settings.NormLimit = testNormLimit
 	for _, change := range changes {
 		change(settings)
 	}

@@ -45,6 +45,8 @@ type participation struct {
 	// checkedInCount is the sample count of the check-in, or 0 before one has started.
 	checkedInCount    uint32
 	hasStartedTrainer bool
+	// trained is the file that was masked.
+	trained []byte
 	// isFileRefused reports a failure whose reason may quote the trained file.
 	isFileRefused bool
 }
@@ -85,6 +87,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		agent: agent, round: round, record: record, earlierRecord: earlierRecord, startedAt: time.Now(),
 		agentContext: ctx, roundContext: roundContext,
 	}
+	agent.dropOutdatedUpdate(round)
 	err := work.contribute()
 	failure, isFinal := errors.AsType[*workstation.OutcomeError](err)
 	switch {
@@ -93,7 +96,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	case ctx.Err() != nil:
 		return err
 	case errors.Is(err, errOutcomeUnknown):
-		return agent.finishRound(ctx, record, result, gap)
+		return work.finishRound(ctx, result, gap)
 	case (isFinal || errors.Is(err, errRoundEnded)) && work.isEarlierRecordValid():
 		agent.logger.Warn("cannot contribute to the round that the restart interrupted", "error", err)
 		*record = *earlierRecord
@@ -129,14 +132,16 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	if result == nil {
 		return context.Cause(ctx)
 	}
-	return agent.finishRound(ctx, record, result, gap)
+	return work.finishRound(ctx, result, gap)
 }
 
-// finishRound completes record, which is on the disk, or leaves that to the backlog. missed is the gap before it.
-func (agent *agent) finishRound(
-	ctx context.Context, record *Record, result *workstation.Result, missed []RoundInterval,
-) error {
+// finishRound completes the record, which is on the disk, or leaves that to the backlog. missed is the gap before it.
+func (work *participation) finishRound(ctx context.Context, result *workstation.Result, missed []RoundInterval) error {
+	agent, record := work.agent, work.record
 	defer agent.trainer.reportOutcome(record.Round)
+	if result != nil {
+		defer work.updateHeldUpdate(result)
+	}
 	if record.IsMissed {
 		missed = append(missed, RoundInterval{record.Round, record.Round})
 	}
@@ -166,9 +171,12 @@ func (work *participation) contribute() error {
 	case !work.round.WasCheckInOpen():
 		return work.newFailure(OutcomeAbsent, "the roster was sealed before the agent saw the round")
 	}
-	hasReturned, err := work.trainer.waitUntilAvailable(work.roundContext)
-	if err != nil {
-		return work.newFailure(OutcomeAbsent, err.Error())
+	var hasReturned bool
+	if work.held == nil {
+		var err error
+		if hasReturned, err = work.trainer.waitUntilAvailable(work.roundContext); err != nil {
+			return work.newFailure(OutcomeAbsent, err.Error())
+		}
 	}
 	update, err := work.prepareUpdate(hasReturned || work.earlierRecord != nil)
 	if errors.Is(err, workstation.ErrAlreadyCredited) || errors.Is(err, workstation.ErrReceiptDenied) {
@@ -251,6 +259,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
 		work.record.WeightCap = work.weightCap
+		work.trained = trained
 		work.reportIgnoredTensors(trained)
 	}
 	return update, err
@@ -286,6 +295,9 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 	runtime.GC()
 	if task.model, err = work.round.ExpandTies(task.model); err != nil {
 		return nil, err
+	}
+	if work.held != nil {
+		return work.held.trained, nil
 	}
 	trained, err := work.runTrainer(ctx, task)
 	if err != nil {

@@ -101,6 +101,8 @@ type Contribution struct {
 	Signature            identity.Signature `json:"signature"`
 	// IsClipped is the workstation's signed statement that it has scaled down a part of its update.
 	IsClipped bool `json:"is_clipped,omitempty"`
+	// Weight replaces SampleCount in the round's mean. It is 0 if the two are equal, and before protocol 5.
+	Weight uint32 `json:"weight,omitempty"`
 }
 
 // GetUpdateDigest returns the digest that the workstation signed, from an entry of any version.
@@ -123,8 +125,7 @@ type RoundResult struct {
 	IsInvestigated bool `json:"investigated,omitempty"`
 	// IsRepeated marks an abort for norm limits that were too small. The next round has the same model and larger ones.
 	IsRepeated bool `json:"repeated,omitempty"`
-	// From protocol 5 on, these count the contributions that are clipped, whose sample count exceeds the roster's
-	// WeightCap, and whose weight the roster has raised to its WeightFloor.
+	// These count the contributions with IsClipped, and those with a Weight below and above their SampleCount.
 	ClippedCount      int `json:"clipped_count,omitempty"`
 	WeightCappedCount int `json:"weight_capped_count,omitempty"`
 	WeightRaisedCount int `json:"weight_raised_count,omitempty"`
@@ -143,6 +144,18 @@ type RoundResult struct {
 	OptimizerStateDigest wire.Digest `json:"optimizer_state_digest,omitzero"`
 	// Evaluation is nil unless the round has published a metric.
 	Evaluation *Evaluation `json:"evaluation,omitempty"`
+}
+
+// AddContribution adds entry to ClippedCount, WeightCappedCount and WeightRaisedCount, as far as they apply.
+func (result *RoundResult) AddContribution(entry *Contribution) {
+	if entry.IsClipped {
+		result.ClippedCount++
+	}
+	if entry.Weight > entry.SampleCount {
+		result.WeightRaisedCount++
+	} else if entry.Weight != 0 && entry.Weight < entry.SampleCount {
+		result.WeightCappedCount++
+	}
 }
 
 // IsSkipped reports a published aggregate that failed the norm test.

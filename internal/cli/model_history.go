@@ -25,6 +25,8 @@ type modelHistory struct {
 	Evaluations    []evaluationRow            `json:"evaluations"`
 	Summary        protocol.EvaluationSummary `json:"summary,omitzero"`
 	HasLastingDrop bool                       `json:"lasting_drop"`
+	// Adjustments lists the rounds that were repeated, or whose mean differs from plain federated averaging.
+	Adjustments []adjustmentRow `json:"adjustments,omitempty"`
 	// metricNames starts with those of the current settings.
 	metricNames []string
 }
@@ -75,6 +77,7 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (
 		if err != nil {
 			return nil, fmt.Errorf("get the result of round %d: %w", round, err)
 		}
+		history.addAdjustments(result)
 		if result.Evaluation != nil {
 			history.addEvaluation(round, result.Evaluation)
 		}
@@ -102,6 +105,11 @@ func (history *modelHistory) addEvaluation(round uint64, evaluation *auditlog.Ev
 }
 
 func (history *modelHistory) writeTable(table io.Writer) {
+	history.writeEvaluations(table)
+	history.writeAdjustments(table)
+}
+
+func (history *modelHistory) writeEvaluations(table io.Writer) {
 	if len(history.metricNames) == 0 {
 		fmt.Fprintln(table, "No metric is declared. Run 'fedledger governance propose settings metrics=accuracy:0:1'.")
 		return

@@ -107,7 +107,8 @@ func newWorkstationRunCommand() *cobra.Command {
 		},
 	}
 	addWorkstationDirectoryFlag(command, &options.Directory)
-	command.Flags().Uint64Var(&options.LastRound, "last-round", 0, "exit after this round; 0 for never")
+	command.Flags().Uint64Var(&options.LastRound, "last-round", 0,
+		"exit after this round, plus one for each repeated round; 0 for never")
 	return command
 }
 

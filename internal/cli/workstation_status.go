@@ -89,6 +89,8 @@ func describeRoundResult(result *workstation.Result) string {
 		return "-"
 	case result.IsFailed:
 		return "failed"
+	case result.IsRepeated:
+		return "repeated with larger limits"
 	case !result.IsPublished:
 		return "aborted"
 	case !result.IsModelApplied:

@@ -18,6 +18,9 @@ type Clipping struct {
 	Levels NormLevels `json:"-"`
 }
 
+// IsClipped reports whether any difference was scaled down.
+func (clipping Clipping) IsClipped() bool { return len(clipping.TensorFactors) > 0 }
+
 // clipTensors sets the factor of each tensor, so that the update is within the limits. Only the tensors that use the
 // most of their limits are scaled down, so one tensor with large differences costs the others nothing. Under a fixed
 // limit, all weights count as one tensor and keep their direction, and so do all statistics.

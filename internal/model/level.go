@@ -15,7 +15,7 @@ const (
 	UnitNormLevel NormLevel = 41
 	// MaxNormLevel is the level of MaxNormLimit.
 	MaxNormLevel = 2*UnitNormLevel - 1
-	// maxLevelCount bounds the size of NormLevels in requests, notices and snapshots.
+	// maxLevelCount bounds the size of NormLevels in requests, batches and snapshots.
 	maxLevelCount = 2048
 )
 
@@ -60,6 +60,17 @@ func (levels NormLevels) GetLevel(tensorIndex int) NormLevel {
 	return 0
 }
 
+// ExceedsHeadroom reports whether a tensor has a level only in levels, or one that an update cannot reach in all
+// tensors under the limits of previous.
+func (levels NormLevels) ExceedsHeadroom(previous NormLevels) bool {
+	for index, level := range levels {
+		if level.getNorm() > limitHeadroom*previous.GetLevel(index).getNorm() {
+			return true
+		}
+	}
+	return false
+}
+
 func (levels NormLevels) getMax() NormLevel {
 	if len(levels) == 0 {
 		return 0
@@ -91,6 +102,9 @@ type NormReport struct {
 // ComputeMedianLevels returns the median of each tensor's reported levels, weighted as the updates are. Workstations
 // with more samples take more steps, so an unweighted median would clip the updates that count most.
 func (manifest *Manifest) ComputeMedianLevels(reports []NormReport) NormLevels {
+	if len(reports) == 0 {
+		return nil
+	}
 	return manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
 		var sampleCounts [MaxNormLevel + 1]uint64
 		var totalCount, lowerCount uint64

@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -63,12 +66,91 @@ func TestRemoteClientsDoNotMoveTheNormLimit(t *testing.T) {
 	runRoundWithNorms(t, cluster, 0)
 }
 
-func TestHospitalRepeatsItsLevelForABoundedNumberOfRounds(t *testing.T) {
-	const repeatCount = 16
+func TestReportsCountOnlyInTheirRound(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	runRoundWithNorms(t, cluster, 0, 1, 1, 1, 1)
 	runRoundWithNorms(t, cluster, 2, 1e9, 1e9, 1e9, 1e9)
-	for index := range repeatCount + 2 {
-		runRoundWithNorms(t, cluster, float64(int(4)<<min(index, repeatCount)))
+	runRoundWithNorms(t, cluster, 4)
+	runRoundWithNorms(t, cluster, 4)
+}
+
+// setNorms makes each workstation report its norm, and sign its update as clipped if that exceeds limit.
+func setNorms(cluster *nodetest.Cluster, limit float64, norms ...float64) {
+	for index, norm := range norms {
+		cluster.Workstations[index].NormLevels = model.NormLevels{model.ComputeNormLevel(norm)}
+		cluster.Workstations[index].IsClipped = norm > limit
+	}
+}
+
+// runClippedRound takes all workstations through a round, and requires its outcome and its number of clipped updates.
+func runClippedRound(t *testing.T, cluster *nodetest.Cluster, isRepeated bool, clippedCount int) {
+	t.Helper()
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations...)
+	result := cluster.WaitForResult(cluster.Workstations[0])
+	cluster.RunFor(10 * nodetest.Latency)
+	if result.IsRepeated != isRepeated || (result.Outcome == auditlog.OutcomeAborted) != isRepeated ||
+		result.IsModelApplied == isRepeated || result.ClippedCount != clippedCount ||
+		result.ContributionCount != len(cluster.Workstations) {
+		t.Fatalf("result is %+v, expected isRepeated=%t, %d clipped updates and all credits", result, isRepeated,
+			clippedCount)
+	}
+	isReleased := slices.ContainsFunc(cluster.Delivered, func(envelope nodetest.Envelope) bool {
+		return slices.ContainsFunc(envelope.ListPayloads(protocol.PayloadRecovery),
+			func(payload protocol.Payload) bool { return payload.Round == result.Round })
+	})
+	if isReleased == isRepeated {
+		t.Fatalf("round %d: isReleased=%t, expected %t", result.Round, isReleased, !isRepeated)
+	}
+}
+
+func TestRoundWithTooSmallLimitsIsRepeatedWithoutARelease(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	setNorms(cluster, 2, 1000, 1000, 1000, 1)
+	runClippedRound(t, cluster, true, 3)
+	setNorms(cluster, 2048, 1000, 1000, 1000, 1)
+	runRoundWithNorms(t, cluster, 2048, 1000, 1000, 1000, 1)
+	// Later reports raise the limit by at most 16.
+	setNorms(cluster, 2048, 1e5, 1e5, 1e5, 1e5)
+	runClippedRound(t, cluster, true, 4)
+	runClippedRound(t, cluster, true, 4)
+	setNorms(cluster, 1<<18, 1e5, 1e5, 1e5, 1e5)
+	runRoundWithNorms(t, cluster, 1<<18)
+}
+
+func TestFaultyHospitalBesideAnOutlierIsOnlyCounted(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	setNorms(cluster, 2, 1e9, 1000, 1, 1)
+	runClippedRound(t, cluster, false, 2)
+	// The same holds while a further hospital does not report.
+	setNorms(cluster, 2048, 1e9, 1e6, 1, 1)
+	cluster.Workstations[3].NormLevels = nil
+	runClippedRound(t, cluster, false, 2)
+}
+
+func TestOutliersWithinEachHospitalCauseNoRepetition(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 3)
+	setNorms(cluster, 2, slices.Repeat([]float64{1000, 1, 1}, 4)...)
+	runClippedRound(t, cluster, false, 4)
+}
+
+func TestFixedNormLimitClipsWithoutARepetition(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1, func(settings *membership.Settings) { settings.NormLimit = 2 })
+	setNorms(cluster, 2, 1000, 1000, 1000, 1000)
+	runClippedRound(t, cluster, false, 4)
+}
+
+func TestGatewayCannotHideThatAnUpdateIsClipped(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 2)
+	setNorms(cluster, 2, 1000, 1)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	// The batch omits the flag of its first member.
+	if count := len(cluster.DeliverToAll(cluster.MakeBatch(0, nil, cluster.Workstations[:2]...))); count != 0 {
+		t.Errorf("the batch has %d acknowledgements, expected 0", count)
+	}
+	if count := len(cluster.DeliverToAll(cluster.MakeBatch(1, nil, cluster.Workstations[2:4]...))); count == 0 {
+		t.Error("a batch without a clipped member has no acknowledgement")
 	}
 }

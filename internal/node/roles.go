@@ -63,7 +63,6 @@ type roleManager struct {
 	finishingDigests []wire.Digest
 	// endedStripes holds the stripes of the latest published round, or is nil.
 	endedStripes *aggregator.StripeServer
-	normReports  normReports
 	departure    departureDetector
 }
 
@@ -133,8 +132,6 @@ func (manager *roleManager) enterPhase() {
 	roles.timer.Self = roles.self
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	roles.timer.IsVerifyingShardSince = roles.custodian.IsVerifyingShardSince
-	manager.normReports.expireLevels(state)
-	roles.timer.GetNormLevels = manager.normReports.computeMedian
 	if state.Phase != protocol.PhaseRecovery {
 		roles.gateway = gateway.New(gateway.Config{
 			Host:              manager.Host,

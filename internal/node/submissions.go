@@ -26,8 +26,6 @@ func (session *Session) advanceSubmission() {
 		session.answerFromEndedRound(state.Membership.Workstations[workstation].Name)
 	case step == gateway.StepForward && !request.isForwarded:
 		request.isForwarded = true
-		hospital := node.roleManager.roles.self.GetHospital()
-		node.roleManager.normReports.addLevels(state, hospital, workstation, request.NormLevels)
 		session.connection.Forward(node.roleManager.roles.gateway, workstation, request.Request, session.newReply())
 	}
 }

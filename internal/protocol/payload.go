@@ -131,7 +131,7 @@ type FinalizedBlock struct {
 // workstation has checked in.
 type Notice struct {
 	UnixMillis int64
-	// NormLevels is, in a dropout notice, the median of the reports of the author's own workstations.
+	// NormLevels is, in a dropout notice before protocol 5, what BatchManifest.NormLevels is now.
 	NormLevels model.NormLevels `cbor:",omitempty"`
 }
 

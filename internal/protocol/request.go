@@ -108,6 +108,8 @@ type Request struct {
 	IsRoundEnded bool `cbor:",omitempty"`
 	// Evidence accompanies Countersignature in a round with two mask layers.
 	Evidence *layerproof.Evidence `cbor:",omitempty"`
+	// IsClipped is the argument of AddClippingFlag with which Countersignature was signed.
+	IsClipped bool `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// KnownSizes asks GetOpening for the Prefixes of those sizes, which show whether the client's receipts still hold.

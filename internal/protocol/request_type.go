@@ -70,7 +70,7 @@ func listCheckIn(request *Request) []any {
 }
 
 func listCountersignature(request *Request) []any {
-	return []any{&request.Round, &request.Digest, &request.Countersignature, &request.Evidence}
+	return []any{&request.Round, &request.Digest, &request.Countersignature, &request.Evidence, &request.IsClipped}
 }
 
 // listElements returns pointers to the fields that the wire type of request.Operation holds.

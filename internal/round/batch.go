@@ -60,6 +60,7 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 			BatchBinding: manifest.ComputeBinding(state.Domain, challenge, position),
 			Signature:    countersignature.Signature,
 			IsClipped:    manifest.ClippedMembers.IsSet(position),
+			Weight:       state.getAdjustedWeight(member.Workstation),
 		})
 	}
 }

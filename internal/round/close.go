@@ -60,6 +60,11 @@ func (state *State) closeUploads() {
 		state.abortRound(err)
 		return
 	}
+	isRepeated := state.decideNormLevels()
+	if isRepeated {
+		state.repeatRound()
+		return
+	}
 	state.enterPhase(protocol.PhaseRecovery)
 }
 

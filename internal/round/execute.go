@@ -63,7 +63,7 @@ func (state *State) executePayload(payload *protocol.Payload) {
 	case payload.Kind == protocol.PayloadBatch && phase == protocol.PhaseSubmit:
 		state.creditBatch(decodeValidated[protocol.BatchCertificate](payload))
 	case payload.Kind == protocol.PayloadDropoutNotice && phase == protocol.PhaseSubmit:
-		state.recordNormLevels(payload)
+		state.recordNoticeReport(payload)
 		if state.countNotice(payload) {
 			state.closeUploads()
 		}

@@ -10,22 +10,96 @@ import (
 	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
+// drawLevels returns levels from lowest on.
+func drawLevels(t *rapid.T, name string, lowest uint8, minCount, maxCount int) []model.NormLevel {
+	level := rapid.Map(rapid.Uint8Range(lowest, uint8(model.MaxNormLevel)),
+		func(value uint8) model.NormLevel { return model.NormLevel(value) })
+	return rapid.SliceOfN(level, minCount, maxCount).Draw(t, name)
+}
+
+// listReports returns the reports of hospitals with one workstation on a model of one tensor.
+func listReports(levels []model.NormLevel, isClipped func(model.NormLevel) bool) (reports []HospitalReport) {
+	for _, level := range levels {
+		var report HospitalReport
+		if level != 0 {
+			report.Levels = model.NormLevels{level}
+		}
+		report.AddUpdate(1, isClipped(level))
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func isAlwaysClipped(model.NormLevel) bool { return true }
+
 func TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange(t *testing.T) {
+	manifest, _ := model.NewFlatModel(1)
 	rapid.Check(t, func(t *rapid.T) {
 		faultLimit := rapid.IntRange(1, 19).Draw(t, "faultLimit")
-		drawLevels := func(name string, lowest uint8, minCount, maxCount int) []model.NormLevel {
-			level := rapid.Map(rapid.Uint8Range(lowest, uint8(model.MaxNormLevel)),
-				func(value uint8) model.NormLevel { return model.NormLevel(value) })
-			return rapid.SliceOfN(level, minCount, maxCount).Draw(t, name)
-		}
-		current := drawLevels("current", 1, 1, 1)[0]
-		honest := drawLevels("honest", 1, 1, 2*faultLimit+2)
-		next := adaptNormLevel(current, slices.Concat(honest, drawLevels("faulty", 0, 0, faultLimit)), faultLimit+1)
-		low, high := slices.Min(honest), slices.Max(honest)
+		current := drawLevels(t, "current", 1, 1, 1)[0]
+		honest := drawLevels(t, "honest", 1, 1, 2*faultLimit+2)
+		isClipped := rapid.Bool().Draw(t, "isClipped")
+		reports := listReports(slices.Concat(honest, drawLevels(t, "faulty", 0, 0, faultLimit)),
+			func(model.NormLevel) bool { return isClipped })
+		levels, isRepeated := DecideNormLevels(manifest, model.NormLevels{current}, reports, faultLimit+1)
+		next, low, high := levels[0], slices.Min(honest), slices.Max(honest)
 		isOutward := next < min(current, low) || next > max(current, high)
 		isStuck := len(honest) > faultLimit && next == current && (current < low || current > high)
-		if isOutward || isStuck || next > current+1 || next < current-1 {
+		minNext, maxNext := current-1, current+1
+		if isRepeated {
+			minNext, maxNext = current+2, current+4
+		}
+		if isOutward || isStuck || next > maxNext || next < minNext {
 			t.Fatalf("level %d is followed by %d, with honest reports from %d to %d", current, next, low, high)
+		}
+	})
+}
+
+func TestLevelSettlesWhereAtMostFHospitalsExceedIt(t *testing.T) {
+	manifest, _ := model.NewFlatModel(1)
+	reports := listReports([]model.NormLevel{30, 30, 30, 33, 34, 35, 36}, func(model.NormLevel) bool { return false })
+	for _, levels := range []model.NormLevels{{25}, {40}, nil} {
+		for range 10 {
+			levels, _ = DecideNormLevels(manifest, levels, reports, 3)
+		}
+		if levels[0] != 34 {
+			t.Errorf("levels=%v, expected the third largest report, 34", levels)
+		}
+	}
+}
+
+func TestFaultyHospitalsBesideOneOutlierCauseNoRepetition(t *testing.T) {
+	manifest, _ := model.NewFlatModel(1)
+	rapid.Check(t, func(t *rapid.T) {
+		faultLimit := rapid.IntRange(0, 19).Draw(t, "faultLimit")
+		current := drawLevels(t, "current", 0, 1, 1)
+		outliers := drawLevels(t, "faulty and the outlier", 0, faultLimit+1, faultLimit+1)
+		others := drawLevels(t, "others", 0, 0, 2*faultLimit)
+		reports := slices.Concat(listReports(outliers, isAlwaysClipped),
+			listReports(others, func(model.NormLevel) bool { return false }))
+		if next, isRepeated := DecideNormLevels(manifest, current, reports, faultLimit+1); isRepeated {
+			t.Fatalf("level %v is repeated with %v", current, next)
+		}
+	})
+}
+
+func TestRepetitionsEndWithLimitsThatFit(t *testing.T) {
+	manifest, _ := model.NewFlatModel(1)
+	rapid.Check(t, func(t *rapid.T) {
+		faultLimit := rapid.IntRange(1, 19).Draw(t, "faultLimit")
+		levels := model.NormLevels(drawLevels(t, "current", 0, 1, 1))
+		honest := drawLevels(t, "honest", 1, 2*faultLimit+1, 2*faultLimit+1)
+		maxRepeatedCount := 1 + int(slices.Max(honest)+3)/4
+		// The updates stay clipped at any limit, as those beyond an element's own limit do.
+		for count, isRepeated := 0, true; isRepeated; count++ {
+			reports := listReports(slices.Concat(honest, drawLevels(t, "faulty", 0, 0, faultLimit)), isAlwaysClipped)
+			var next model.NormLevels
+			next, isRepeated = DecideNormLevels(manifest, levels, reports, faultLimit+1)
+			median := slices.Sorted(slices.Values(honest))[faultLimit]
+			if isRepeated && count == maxRepeatedCount || !isRepeated && levels[0]+1 < median {
+				t.Fatalf("after %d repetitions at level %v, isRepeated=%t for reports %v", count, levels, isRepeated, honest)
+			}
+			levels = next
 		}
 	})
 }

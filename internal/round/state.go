@@ -78,10 +78,12 @@ type State struct {
 	verdicts        map[wire.Digest]Verdict
 	noticeTimes     map[protocol.PayloadKind]map[identity.ValidatorIndex]int64
 	resultVotes     map[identity.ValidatorIndex]protocol.Result
-	normLevels      map[identity.ValidatorIndex]model.NormLevels
+	noticeReports   map[identity.ValidatorIndex]HospitalReport
 	equivocators    map[identity.ValidatorIndex]bool
 	events          eventLog
 	newEntries      [][]byte
+	// nextNormLevels is set at the close of the uploads.
+	nextNormLevels model.NormLevels
 	// nextSubject is set by the result of an investigated round.
 	nextSubject *investigation.Subject
 	// evaluation is Snapshot.Evaluation with the round's own result.
@@ -154,7 +156,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
-		normLevels:       map[identity.ValidatorIndex]model.NormLevels{},
+		noticeReports:    map[identity.ValidatorIndex]HospitalReport{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetRetainedModels(listModelReferences(state.Models))

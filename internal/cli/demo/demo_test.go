@@ -149,7 +149,7 @@ func TestInvalidFlagIsNamed(t *testing.T) {
 		"--validators is 3":    {"--validators", "3"},
 		"--workstations is 59": {"--workstations", "59"},
 		"--rounds is 0":        {"--rounds", "0"},
-		"file exists":          {"--directory", t.TempDir()},
+		"is not empty":         {"--directory", "."},
 	} {
 		if output, err := newDemoCommand(t, t.TempDir(), arguments...).CombinedOutput(); err == nil ||
 			!bytes.Contains(output, []byte(expected)) {

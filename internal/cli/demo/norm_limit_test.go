@@ -32,11 +32,11 @@ func trainToward(t *testing.T, directory string, target float64, flags ...string
 	return weights[0]
 }
 
-func TestAgentsAreClippedOnceAndThenRaiseTheLimit(t *testing.T) {
+func TestFirstRoundFromZeroIsRepeatedAndThenAppliedWhole(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	consortium := filepath.Join(directory, "consortium")
-	weight := trainToward(t, directory, 100, "--rounds=2", "--directory", consortium)
+	weight := trainToward(t, directory, 100, "--rounds=1", "--directory", consortium)
 	if math.Abs(weight-100) > 1e-4 {
 		t.Errorf("the trained weight is %g, expected 100", weight)
 	}

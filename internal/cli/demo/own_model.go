@@ -60,11 +60,17 @@ func RunOwnModel(ctx context.Context, options Options, own OwnModel, output io.W
 			}
 			defer process.Stop()
 		}
-		for round := range uint64(options.RoundCount) {
+		lastRound := uint64(options.RoundCount)
+		for round := uint64(0); round < lastRound; round++ {
 			startedAt := time.Now()
 			result, err := waitForAgents(ctx, layout, options.WorkstationCount, round+1)
 			if err != nil {
 				return err
+			}
+			if result.IsRepeated {
+				lastRound++
+				fmt.Fprintf(output, "round %d: repeated: %s\n", round+1, result.AbortReason)
+				continue
 			}
 			fmt.Fprintf(output, ownModelRowFormat, round+1, result.ContributionCount, result.SampleCount,
 				time.Since(startedAt).Seconds(), result.ModelDigest)
@@ -72,7 +78,7 @@ func RunOwnModel(ctx context.Context, options Options, own OwnModel, output io.W
 		if own.OutputPath == "" {
 			return nil
 		}
-		return saveModel(ctx, layout, uint64(options.RoundCount)+1, own.OutputPath)
+		return saveModel(ctx, layout, lastRound+1, own.OutputPath)
 	})
 }
 
@@ -129,7 +135,7 @@ func waitForAgents(
 				return nil, fmt.Errorf("round %d: %s: %s: %s\nThe end of its log:\n%s",
 					round, localcluster.GetWorkstationName(index), record.Outcome, record.Reason,
 					log[max(0, len(log)-2000):])
-			case record.Result != nil && !record.Result.IsModelApplied:
+			case record.Result != nil && !record.Result.IsModelApplied && !record.Result.IsRepeated:
 				return nil, fmt.Errorf("round %d left the model unchanged: published=%t, abort_reason=%q",
 					round, record.Result.IsPublished, record.Result.AbortReason)
 			case record.Result != nil:

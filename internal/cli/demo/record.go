@@ -62,6 +62,8 @@ func (record *roundRecord) checkResult(settings membership.Settings) (comment st
 	switch {
 	case result.IsFailed:
 		return "failed: " + result.AbortReason, nil
+	case result.IsRepeated:
+		return "repeated: " + result.AbortReason, nil
 	case !result.IsPublished:
 		return "aborted: " + result.AbortReason, nil
 	case record.hasGarbage && !bytes.Equal(record.nextModel, record.globalModel):

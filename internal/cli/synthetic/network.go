@@ -63,6 +63,10 @@ func newNetwork() *network {
 	for index := range network.outputWeights {
 		network.outputWeights[index] = float32(random.IntN(2001)-1000) / 500
 	}
+	// The first norm limit of a tensor follows its values. That of zeros would be too small, and repeat round 1.
+	for index := range network.hiddenBiases {
+		network.hiddenBiases[index] = float32(random.IntN(2001)-1000) / 2000
+	}
 	return network
 }
 

@@ -4,16 +4,12 @@ import (
 	"bytes"
 	"flag"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/parallel"
-	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/fedavg"
 )
 
@@ -21,26 +17,27 @@ var isFullCount = flag.Bool("full-count", false, "train with 60 hospitals of 40 
 
 // federation trains without a network, with every 20th workstation dropping out.
 type federation struct {
-	hospitalCount, workstationCount int
-	global                          []byte
-	levels                          model.NormLevels
+	fedavg.EncodedAverage
+	workstationCount int
 }
 
 func newFederation() *federation {
-	_, global := NewModel()
+	hospitalCount, workstationCount := 4, 5
 	if *isFullCount {
-		return &federation{hospitalCount: 60, workstationCount: 40, global: global}
+		hospitalCount, workstationCount = 60, 40
 	}
-	return &federation{hospitalCount: 4, workstationCount: 5, global: global}
+	average := fedavg.EncodedAverage{HospitalCount: hospitalCount, MemberCount: hospitalCount * workstationCount}
+	average.Manifest, average.Model = NewModel()
+	return &federation{average, workstationCount}
 }
 
 // trainLocally returns the trained files of each hospital.
 func (federation *federation) trainLocally(roundNumber int) [][][]byte {
-	files := make([][][]byte, federation.hospitalCount)
+	files := make([][][]byte, federation.HospitalCount)
 	parallel.ForEach(len(files), func(hospital int) {
 		for index := range federation.workstationCount {
 			if (hospital*federation.workstationCount+index+roundNumber)%20 != 0 {
-				trained := requireValue(TrainLocal(federation.global, hospital, index, uint64(roundNumber)))
+				trained := requireValue(TrainLocal(federation.Model, hospital, index, uint64(roundNumber)))
 				files[hospital] = append(files[hospital], trained)
 			}
 		}
@@ -48,90 +45,52 @@ func (federation *federation) trainLocally(roundNumber int) [][][]byte {
 	return files
 }
 
-// trainedModel is one workstation's result of a round.
-type trainedModel struct {
-	file     []byte
-	hospital int
-	weight   model.Weight
-}
-
-// aggregateModels clips and adapts the limits as a ledger with the default settings does.
-func (federation *federation) aggregateModels(models []trainedModel, roundNumber int) (updates []ClippedUpdate) {
-	manifest := newManifest()
-	encoding := federation.getEncoding()
-	update := make([]int32, manifest.CountParameters())
-	aggregate := make([]int32, len(update))
-	random := rand.NewChaCha8([32]byte{byte(roundNumber)})
-	reports := make([][]model.NormReport, federation.hospitalCount)
-	credited := model.Weight{TotalSampleCount: models[0].weight.TotalSampleCount}
-	for _, trained := range models {
-		clipping := requireValue(
-			manifest.EncodeUpdate(update, federation.global, trained.file, encoding, trained.weight, random))
-		for index, value := range update {
-			aggregate[index] += value
-		}
-		credited.SampleCount += trained.weight.SampleCount
-		updates = append(updates, ClippedUpdate{trained.file, clipping.TensorFactors})
-		reports[trained.hospital] = append(reports[trained.hospital],
-			model.NormReport{Levels: clipping.Levels, SampleCount: trained.weight.SampleCount})
-	}
-	federation.global, _ = manifest.ApplyAggregate(
-		federation.global, aggregate, encoding, credited, model.NormTest{IsPassed: true})
-	var medians []model.NormLevels
-	for _, hospitalReports := range reports[:identity.GetQuorum(federation.hospitalCount)] {
-		medians = append(medians, manifest.ComputeMedianLevels(hospitalReports))
-	}
-	threshold := identity.GetThreshold(federation.hospitalCount)
-	federation.levels = round.AdaptNormLevels(manifest, federation.levels, medians, threshold)
-	return updates
-}
-
-func (federation *federation) getEncoding() model.Encoding {
-	return new(membership.Settings).GetEncoding(federation.levels, federation.hospitalCount*federation.workstationCount)
-}
-
 // runRound trains with equal weights, and compares the result with the mean of the clipped updates.
 func (federation *federation) runRound(t *testing.T, roundNumber int) {
-	global := federation.global
-	encoding := federation.getEncoding()
-	limits := requireValue(newManifest().ListNormLimits(global, encoding))
-	encoding.NormLimit = slices.Max(slices.Collect(maps.Values(limits)))
-	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(encoding.MemberCount)}
-	var models []trainedModel
+	global := federation.Model
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: uint64(federation.MemberCount)}
+	var models []fedavg.TrainedModel
 	for hospital, files := range federation.trainLocally(roundNumber) {
 		for _, file := range files {
-			models = append(models, trainedModel{file, hospital, weight})
+			models = append(models, fedavg.TrainedModel{File: file, Hospital: hospital, Weight: weight})
 		}
 	}
-	updates := federation.aggregateModels(models, roundNumber)
-	deviation := requireValue(CompareWithAverage(global, federation.global, updates, encoding))
+	var updates []ClippedUpdate
+	for index, clipping := range requireValue(federation.ApplyRound(models)) {
+		updates = append(updates, ClippedUpdate{models[index].File, clipping.TensorFactors})
+	}
+	encoding := federation.AppliedEncoding
+	limits := requireValue(federation.Manifest.ListNormLimits(global, encoding))
+	encoding.NormLimit = slices.Max(slices.Collect(maps.Values(limits)))
+	deviation := requireValue(CompareWithAverage(global, federation.Model, updates, encoding))
 	if deviation.Distance > deviation.Bound {
 		t.Fatalf("round %d: deviation=%+v", roundNumber, deviation)
 	}
-	t.Logf("round %d: accuracy %.3f, limits %v, deviation %+v",
-		roundNumber, requireValue(MeasureAccuracy(federation.global, federation.hospitalCount)), limits, deviation)
+	t.Logf("round %d: accuracy %.3f, %d repetitions so far, limits %v, deviation %+v", roundNumber,
+		requireValue(MeasureAccuracy(federation.Model, federation.HospitalCount)), federation.RepeatedCount, limits,
+		deviation)
 }
 
 func TestEncodingCostsAtMostHalfAPoint(t *testing.T) {
 	const roundCount = 8
 	plain, encoded := newFederation(), newFederation()
 	for index := range roundCount {
-		plain.global = requireValue(fedavg.AverageModels(slices.Concat(plain.trainLocally(index + 1)...)))
+		plain.Model = requireValue(fedavg.AverageModels(slices.Concat(plain.trainLocally(index + 1)...)))
 		t.Logf("round %d: plain accuracy %.3f",
-			index+1, requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)))
+			index+1, requireValue(MeasureAccuracy(plain.Model, plain.HospitalCount)))
 	}
 	for index := range roundCount {
 		encoded.runRound(t, index+1)
 	}
-	expected := requireValue(MeasureAccuracy(plain.global, plain.hospitalCount)) - 0.005
-	if actual := requireValue(MeasureAccuracy(encoded.global, encoded.hospitalCount)); actual < expected {
+	expected := requireValue(MeasureAccuracy(plain.Model, plain.HospitalCount)) - 0.005
+	if actual := requireValue(MeasureAccuracy(encoded.Model, encoded.HospitalCount)); actual < expected {
 		t.Errorf("accuracy=%.3f, expected at least %.3f", actual, expected)
 	}
 }
 
 func TestFederationBeatsEveryHospital(t *testing.T) {
 	federation := newFederation()
-	hospitalCount, workstationCount := federation.hospitalCount, federation.workstationCount
+	hospitalCount, workstationCount := federation.HospitalCount, federation.workstationCount
 	roundCounts := []int{5}
 	if *isFullCount {
 		roundCounts = []int{5, 8}
@@ -147,7 +106,7 @@ func TestFederationBeatsEveryHospital(t *testing.T) {
 				hospitalCount))
 		})
 		t.Logf("alone for %d rounds: accuracy %.3f to %.3f", roundCount, slices.Min(baselines), slices.Max(baselines))
-		if accuracy := requireValue(MeasureAccuracy(federation.global,
+		if accuracy := requireValue(MeasureAccuracy(federation.Model,
 			hospitalCount)); accuracy < slices.Max(baselines)+0.05 {
 			t.Errorf("accuracy=%.3f after %d rounds, expected 5 points above the best hospital", accuracy, roundCount)
 		}

@@ -221,6 +221,6 @@ func (trust *Trust) VerifyReceipt(
 }
 
 func isSignedBy(entry *auditlog.Contribution, domain wire.Domain, key identity.PublicKey) bool {
-	digest := protocol.ComputeContributionDigest(domain, entry.SampleCount, entry.GetUpdateDigest(), entry.BatchBinding)
+	digest := protocol.ComputeEntryDigest(domain, entry)
 	return key.Verify(digest, entry.Signature)
 }

@@ -23,6 +23,9 @@ const chunkLength = 16 * prg.TileLength
 // Update is a masked update. It masks and hashes each chunk when that is first read, and keeps the result for
 // countersigning and for other gateways. No method exposes an element that is not yet masked.
 type Update struct {
+	// IsClipped is signed with the contribution. It must not change after the first call of Countersign.
+	IsClipped bool
+
 	participation *Participation
 	sampleCount   uint32
 	vector        []uint32
@@ -138,11 +141,12 @@ func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protoco
 		}
 		binding = evidence.Statement.ExtendBinding(domain, challenge, binding)
 	}
-	signature := participation.key.Sign(protocol.ComputeContributionDigest(domain, update.sampleCount,
-		own.UpdateDigest, binding))
+	digest := protocol.ComputeContributionDigest(domain, update.sampleCount, own.UpdateDigest, binding)
+	signature := participation.key.Sign(protocol.AddClippingFlag(domain, digest, update.IsClipped))
 	return protocol.Request{
 		Operation: protocol.Countersign, Round: domain.Round, Digest: &challenge, Evidence: evidence,
 		Countersignature: &protocol.Countersignature{Fingerprint: fingerprint, Signature: signature},
+		IsClipped:        update.IsClipped,
 	}, nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -31,8 +30,6 @@ type Ledger interface {
 type Timer struct {
 	// Self is this validator.
 	Self identity.GatewayIndex
-	// GetNormLevels, if not nil, returns protocol.Notice.NormLevels for the dropout notice.
-	GetNormLevels func() model.NormLevels
 	// WatchGroups is that of the custodian. The roster notice needs it.
 	WatchGroups func() (isAnyPending func() bool)
 	// IsVerifyingShardSince and IsGatewayComputing describe the local work that the dropout notice waits for.

@@ -110,8 +110,5 @@ func (timer *Timer) SubmitIdleNotice() {
 func (timer *Timer) submitNotice(kind protocol.PayloadKind) {
 	timer.submittedKind = kind
 	notice := protocol.Notice{UnixMillis: timer.host.Now().UnixMilli()}
-	if kind == protocol.PayloadDropoutNotice && timer.GetNormLevels != nil {
-		notice.NormLevels = timer.GetNormLevels()
-	}
 	timer.ledger.Submit(kind, wire.Encode(notice))
 }

@@ -25,6 +25,7 @@ type batch struct {
 	// countersignatures and evidence are parallel to members. An element is nil until its member has answered.
 	countersignatures []*protocol.Countersignature
 	evidence          []*layerproof.Evidence
+	clippedMembers    protocol.Bitmap
 	// committedAt is when the members got the commitment. progressAt is that or the latest countersignature's time.
 	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
@@ -104,6 +105,12 @@ func (gateway *Gateway) recordCountersignature(member *Member, request *protocol
 	}
 	batch.countersignatures[position] = request.Countersignature
 	batch.evidence[position] = request.Evidence
+	if request.IsClipped {
+		if batch.clippedMembers == nil {
+			batch.clippedMembers = protocol.NewBitmap(len(batch.members))
+		}
+		batch.clippedMembers.Set(position)
+	}
 	batch.progressAt = gateway.Host.Now()
 	if batch.firstSignedAt.IsZero() {
 		batch.firstSignedAt = batch.progressAt
@@ -167,7 +174,7 @@ func (batch *batch) startAssembly() {
 	encoded := batch.draft
 	batch.setState(bundleAssembling)
 	batch.draft = nil
-	manifest := &protocol.BatchManifest{Commitment: *encoded.commitment}
+	manifest := &protocol.BatchManifest{Commitment: *encoded.commitment, ClippedMembers: batch.clippedMembers}
 	for _, countersignature := range batch.countersignatures {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}

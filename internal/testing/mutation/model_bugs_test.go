@@ -32,12 +32,28 @@ var modelBugs = []bug{{
 	detectors:   []string{"model.TestSmallStepsOfManyMembersAddUp"},
 }, {
 	name: "one hospital sets the norm limit", file: "round/norm_limit.go",
-	original: "levels[len(levels)-threshold]", replacement: "levels[len(levels)-1]",
+	original: "levels[len(levels)-rule.threshold]", replacement: "levels[len(levels)-1]",
 	detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
 }, {
-	name: "remote workstations report norms", file: "node/norm_reports.go",
-	original: "state.Directory.GetEligibleHospital(workstation) == int(self)", replacement: "true",
+	name: "remote workstations report norms", file: "node/gateway/norm_reports.go",
+	original: "gateway.Roster.Members[position].Hospital == gateway.Hospital", replacement: "true",
 	detectors: []string{"node.TestRemoteClientsDoNotMoveTheNormLimit"},
+}, {
+	name: "a gateway reports for another hospital", file: "round/norm_limit.go",
+	original: "hospital == gateway.GetHospital() && ", replacement: "",
+	detectors: []string{"round.TestOnlyItsOwnGatewaysReportForAHospital"},
+}, {
+	name: "f hospitals beside an outlier repeat a round", file: "round/norm_limit.go",
+	original: "clippedCount > threshold", replacement: "clippedCount >= threshold",
+	detectors: []string{"round.TestFaultyHospitalsBesideOneOutlierCauseNoRepetition"},
+}, {
+	name: "a round repeats without larger limits", file: "round/norm_limit.go",
+	original: "raised.ExceedsHeadroom(current)", replacement: "true",
+	detectors: []string{"round.TestRepetitionsEndWithLimitsThatFit"},
+}, {
+	name: "the clipping flag is not signed", file: "protocol/batch.go",
+	original: "if isClipped {", replacement: "if false {",
+	detectors: []string{"node.TestGatewayCannotHideThatAnUpdateIsClipped"},
 }, {
 	name: "study: negative votes count", file: "model/tally.go",
 	original:    "count < 0 || ",

@@ -20,8 +20,8 @@ type Workstation struct {
 	Home *Validator
 	// NormLevels is sent with each upload, to any gateway.
 	NormLevels model.NormLevels
-	// IsRepeated is that of protocol.Request.
-	IsRepeated bool
+	// IsRepeated and IsClipped are those of protocol.Request.
+	IsRepeated, IsClipped bool
 
 	Trust         *submission.Trust
 	Opening       *submission.Opening
@@ -101,6 +101,7 @@ func (workstation *Workstation) Mask(response *protocol.Response) error {
 	}
 	update, err := workstation.Participation.Mask(slices.Clone(plaintext))
 	if err == nil {
+		update.IsClipped = workstation.IsClipped
 		workstation.Plaintext, workstation.Update = plaintext, update
 	}
 	return err

@@ -29,8 +29,22 @@ var conditionTests = map[string]struct {
 		map[string]string{"#readiness.critical": "Ledger stalled", "#problem": "4 of 7 validators are connected"},
 	},
 	"the hospital has not accepted the privacy policy": {
-		func(ledger *testLedger) { ledger.status.PrivacyObstacle = "hospital " + markupName + " has not accepted" },
+		func(ledger *testLedger) {
+			ledger.status.PrivacyObstacle = "hospital " + markupName + " has not accepted"
+		},
 		map[string]string{"#readiness.critical": "Privacy policy", "#problem": markupName + " has not accepted"},
+	},
+	"two rounds were repeated": {
+		func(ledger *testLedger) {
+			ledger.clippedCount = 1
+			ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3, 4, 5, 6)
+			ledger.clippedCount = 7
+			ledger.endRound(auditlog.OutcomeAborted, 0, 1, 2, 3, 4, 5, 6)
+			ledger.endRound(auditlog.OutcomeAborted, 0, 1, 2, 3, 4, 5, 6)
+		},
+		map[string]string{
+			"#readiness": "Ready", "#last-result": "Round 3 repeated", "#rounds tbody tr:nth-child(3)": "1 clipped",
+		},
 	},
 	"one validator is silent and one lags": {
 		func(ledger *testLedger) {
@@ -315,6 +329,15 @@ func (ledger *testLedger) endPausedRounds() {
 	for range 3 {
 		ledger.endRound(auditlog.OutcomeAborted)
 	}
+}
+
+func TestRepeatedRoundsRaiseNoAlert(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	ledger.clippedCount = 4
+	ledger.endRound(auditlog.OutcomeAborted, 0, 1, 2, 3)
+	ledger.endRound(auditlog.OutcomeAborted, 0, 1, 2, 3)
+	ledger.requireMetrics(t, "fedledger_last_round_published 1", "fedledger_consecutive_unpublished_rounds 0")
 }
 
 func TestMetricsOfTheLastRoundSkipIdleRounds(t *testing.T) {

@@ -44,6 +44,7 @@ type testLedger struct {
 	log      *logstore.Log
 	frontier auditlog.Frontier
 	// aggregateNorm is that of the next published round, whose budget is 1,000.
+	clippedCount    int
 	aggregateNorm   uint64
 	guiltyHospitals []string
 	// evaluation is that of the next published round.
@@ -189,6 +190,8 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 		Header: ledger.newHeader(auditlog.TypeRoundResult), Outcome: outcome, Time: round.ClosedAt,
 		ContributionCount: len(indexes), DropoutCount: max(0, len(ledger.status.Peers)-len(indexes)),
 	}
+	result.ClippedCount = ledger.clippedCount
+	result.IsRepeated = outcome == auditlog.OutcomeAborted && ledger.clippedCount > 0
 	if outcome == auditlog.OutcomePublished {
 		result.AggregateNorm = ledger.aggregateNorm
 		result.NormBudget = 1000

@@ -34,6 +34,10 @@ type roundResult struct {
 	NormBudget        uint64    `json:"norm_budget"`
 	IsSkipped         bool      `json:"skipped"`
 	IsInvestigated    bool      `json:"investigated"`
+	IsRepeated        bool      `json:"repeated"`
+	ClippedCount      int       `json:"clipped_count"`
+	WeightCappedCount int       `json:"weight_capped_count"`
+	WeightRaisedCount int       `json:"weight_raised_count"`
 	// IsIdle is that of statistics.Participation.
 	IsIdle bool `json:"idle"`
 
@@ -42,6 +46,10 @@ type roundResult struct {
 	// Replacement is nil unless a proposal has replaced that model at the round's end.
 	Replacement *modelReplacement `json:"replacement,omitempty"`
 }
+
+// isInconclusive reports a round that does not show whether training works: an idle one, or a repeated one, of which
+// only a bounded number follow each other.
+func (result roundResult) isInconclusive() bool { return result.IsIdle || result.IsRepeated }
 
 // hospitalCredit counts a hospital's contributions and samples by the outcome of their rounds, as a statement does.
 type hospitalCredit struct {

@@ -176,10 +176,10 @@ func (sink metricSink) addSeriesMetrics(observed *observation) {
 		})))
 }
 
-// trimIdleRounds shortens rounds until findLastRound returns no round that results call idle.
+// trimIdleRounds shortens rounds until findLastRound returns no round that results call idle or repeated.
 func trimIdleRounds(rounds []protocol.RoundStatistics, results []roundResult) []protocol.RoundStatistics {
 	for _, result := range slices.Backward(results) {
-		if last := findLastRound(rounds); last != nil && last.Round == result.Round && result.IsIdle {
+		if last := findLastRound(rounds); last != nil && last.Round == result.Round && result.isInconclusive() {
 			rounds = rounds[:len(rounds)-1]
 		}
 	}

@@ -74,9 +74,9 @@ func countLatest[T any](items []T, isCounted func(T) bool) (count int) {
 	return count
 }
 
-// listTrainingResults omits idle rounds, which neither extend nor end a series.
+// listTrainingResults omits idle and repeated rounds, which neither extend nor end a series.
 func (observed *observation) listTrainingResults() []roundResult {
-	return slices.DeleteFunc(slices.Clone(observed.Results), func(result roundResult) bool { return result.IsIdle })
+	return slices.DeleteFunc(slices.Clone(observed.Results), roundResult.isInconclusive)
 }
 
 func isUnpublished(result roundResult) bool { return result.Outcome != auditlog.OutcomePublished }

@@ -63,7 +63,7 @@ export function renderRound({ status, deadline, paused, results }) {
   setContent("last-result", last
     ? `Round ${last.round} ${getOutcome(last)}: ${formatCount(last.contribution_count)} credited, ${formatCount(last.dropout_count)} dropped out.`
     : `${describeNoResult({ status, results }, "No ended round yet")}.`);
-  const unpublished = results.filter((result) => result.abort_reason && !result.idle);
+  const unpublished = results.filter((result) => result.abort_reason && !result.idle && !result.repeated);
   setContent("last-abort", ...(unpublished.length === 0 ? [] : [
     `${unpublished.length} of the last ${results.length} rounds aborted or failed, most recently round `,
     createRoundButton("last-abort", unpublished.at(-1).round), "."]));

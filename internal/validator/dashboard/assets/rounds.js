@@ -15,7 +15,7 @@ export const lossLabels = {
 export const describePeriod = ({ first_round: first, last_round: last }) =>
   last === 0 ? "" : first === last ? `in round ${last}` : `in rounds ${first} to ${last}`;
 
-export const getOutcome = (result) => result.idle ? "idle" : result.skipped ? "skipped" : result.outcome;
+export const getOutcome = (result) => result.idle ? "idle" : result.repeated ? "repeated" : result.skipped ? "skipped" : result.outcome;
 
 /** Returns a button that selects round. Its ID lets setContent keep the focus. */
 export function createRoundButton(idPrefix, round, isSelected = false) {
@@ -37,6 +37,12 @@ function describeResult({ idle: isIdle, abort_reason: abortReason, evaluation })
   return `Model of round ${evaluation.model_round}: ${values.join(", ")}`;
 }
 
+/** Counts the credited updates that do not enter the mean as in plain federated averaging. */
+function describeAdjustments(result) {
+  return [[result.clipped_count, "clipped"], [result.weight_capped_count, "with a capped weight"], [result.weight_raised_count, "with a raised weight"]]
+    .filter(([count]) => count > 0).map(([count, label]) => `${formatCount(count)} ${label}`).join(", ");
+}
+
 export function renderPastRounds(state) {
   const { results, timings, missing } = state;
   const createSelector = ({ round }) => {
@@ -45,7 +51,7 @@ export function renderPastRounds(state) {
     button.tabIndex = round === (missing.round || results.at(-1).round) ? 0 : -1;
     return button;
   };
-  const listDetails = (result) => [describeResult(result), describeReplacement(result)].filter(Boolean)
+  const listDetails = (result) => [describeResult(result), describeAdjustments(result), describeReplacement(result)].filter(Boolean)
     .map((text) => createElement("div", {}, text)).concat(describeWaits(state, result.round, 1));
   const formatPhase = (phase) => (result) => {
     const timing = timings.find((candidate) => candidate.round === result.round);

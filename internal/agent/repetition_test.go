@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"io"
+	"math"
+	"slices"
+	"testing"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/workstation"
+)
+
+// newAdaptiveCluster starts a cluster whose first norm limit is 2.
+func newAdaptiveCluster(t *testing.T) *testCluster {
+	return newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) { settings.NormLimit = 0 })
+}
+
+func (cluster *testCluster) requireWeights(round uint64, expected ...float64) {
+	cluster.t.Helper()
+	content, err := FetchModel(cluster.t.Context(), cluster.getDirectory(0), round)
+	requireNoError(cluster.t, err)
+	file, err := safetensors.Parse(content)
+	requireNoError(cluster.t, err)
+	actual := make([]float64, len(expected))
+	safetensors.F32.DecodeFloats(actual, file.Tensors[0].Data)
+	if !slices.EqualFunc(actual, expected, func(left, right float64) bool { return math.Abs(left-right) < 1e-3 }) {
+		cluster.t.Errorf("round %d opens with the weights %v, expected %v", round, actual, expected)
+	}
+}
+
+func TestRepeatedRoundAppliesTheSameUpdatesWithoutATask(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		var clients []*socketClient
+		for index := range hospitalCount {
+			cluster.startAgent(index)
+			clients = append(clients, cluster.newSocketClient(index))
+			clients[index].requireTask(t, 1)
+		}
+		for index, client := range clients {
+			client.requireOutcome(t, 1, encodeModel("", 100, float64(10*index)), workstation.OutcomeFinalized)
+		}
+		for index, client := range clients {
+			round, header, err := client.fetchTask(t.Context(), 1)
+			if err != nil || round != 3 || header.Get("Fedledger-Applied-Rounds") != "1" {
+				t.Fatalf("the second task is of round %d with %v and error %v, expected round 3", round, header, err)
+			}
+			first := cluster.waitForRecord(index, 1, workstation.OutcomeFinalized, "")
+			second := cluster.waitForRecord(index, 2, workstation.OutcomeFinalized, "")
+			if !first.Result.IsRepeated || first.Result.ClippedCount != hospitalCount || second.Result.ClippedCount != 0 {
+				t.Errorf("the results are %+v and %+v, expected clipping only in the first", first.Result, second.Result)
+			}
+		}
+		cluster.requireWeights(3, 100, 15)
+	})
+}
+
+func TestRepeatedLastRoundIsAppliedBeforeTheAgentExits(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		exits := make(chan error)
+		var clients []*socketClient
+		for index := range hospitalCount {
+			options := Options{
+				Directory: cluster.getDirectory(index), LastRound: 1, Stderr: io.Discard,
+				listener: cluster.listenInMemory(cluster.getTrainerAddress(index)),
+			}
+			go func() { exits <- Run(t.Context(), options) }()
+			clients = append(clients, cluster.newSocketClient(index))
+			clients[index].requireTask(t, 1)
+		}
+		for _, client := range clients {
+			client.requireOutcome(t, 1, encodeModel("", 100, -100), workstation.OutcomeFinalized)
+		}
+		for range hospitalCount {
+			requireNoError(t, <-exits)
+		}
+		cluster.requireWeights(1, 100, -100)
+	})
+}
+
+func TestUpdateThatMissedARepeatedRoundIsNotSubmittedAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		var clients []*socketClient
+		for index := range hospitalCount {
+			cluster.startAgent(index)
+			clients = append(clients, cluster.newSocketClient(index))
+			clients[index].requireTask(t, 1)
+		}
+		for _, client := range clients[1:] {
+			client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized)
+		}
+		cluster.waitForResult(0, 1)
+		clients[0].requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeRoundAborted)
+		clients[0].requireTask(t, 2)
+		clients[0].requireOutcome(t, 2, encodeModel("", 100, 40), workstation.OutcomeFinalized)
+		cluster.requireWeights(3, 100, 10)
+	})
+}

@@ -1,0 +1,89 @@
+package fedavg
+
+import (
+	"math/rand/v2"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/round"
+)
+
+// TrainedModel is one workstation's result of a round.
+type TrainedModel struct {
+	File     []byte
+	Hospital int
+	Weight   model.Weight
+}
+
+// EncodedAverage applies the encoding, the norm levels and the repetitions of a ledger, without masks or a network.
+type EncodedAverage struct {
+	Manifest *model.Manifest
+	model.TrainingState
+	Optimizer                  model.Optimizer
+	HospitalCount, MemberCount int
+	// AppliedCount and RepeatedCount count the rounds so far.
+	AppliedCount, RepeatedCount int
+	// AppliedEncoding is that of the last applied round.
+	AppliedEncoding model.Encoding
+
+	levels model.NormLevels
+}
+
+// getEncoding returns the encoding of the next round under the default settings.
+func (average *EncodedAverage) getEncoding() model.Encoding {
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
+	encoding := settings.GetEncoding(average.levels, average.MemberCount)
+	encoding.Round = uint64(1 + average.AppliedCount + average.RepeatedCount)
+	return encoding
+}
+
+// ApplyRound sends models in each round until one is applied, and returns their clipping in that one.
+func (average *EncodedAverage) ApplyRound(models []TrainedModel) ([]model.Clipping, error) {
+	for {
+		encoding := average.getEncoding()
+		random := rand.NewChaCha8([32]byte{byte(encoding.Round)})
+		update := make([]int32, average.Manifest.GetUpdateLength(nil))
+		aggregate := make([]int32, len(update))
+		credited := model.Weight{TotalSampleCount: models[0].Weight.TotalSampleCount}
+		var clippings []model.Clipping
+		for _, trained := range models {
+			clipping, err := average.Manifest.EncodeUpdate(update, average.Model, trained.File, encoding, trained.Weight,
+				random)
+			if err != nil {
+				return nil, err
+			}
+			for index, value := range update {
+				aggregate[index] += value
+			}
+			credited.SampleCount += trained.Weight.SampleCount
+			clippings = append(clippings, clipping)
+		}
+		var isRepeated bool
+		average.levels, isRepeated = round.DecideNormLevels(average.Manifest, average.levels,
+			average.listReports(models, clippings), identity.GetThreshold(average.HospitalCount))
+		if !isRepeated {
+			average.TrainingState, _ = average.Manifest.ApplyOptimizer(average.Optimizer, average.TrainingState,
+				aggregate, encoding, credited, model.NormTest{IsPassed: true})
+			average.AppliedCount++
+			average.AppliedEncoding = encoding
+			return clippings, nil
+		}
+		average.RepeatedCount++
+	}
+}
+
+func (average *EncodedAverage) listReports(models []TrainedModel, clippings []model.Clipping) []round.HospitalReport {
+	reports := make([]round.HospitalReport, average.HospitalCount)
+	normReports := make([][]model.NormReport, len(reports))
+	for index, trained := range models {
+		weight := trained.Weight.SampleCount
+		reports[trained.Hospital].AddUpdate(weight, clippings[index].IsClipped())
+		normReports[trained.Hospital] = append(normReports[trained.Hospital],
+			model.NormReport{Levels: clippings[index].Levels, SampleCount: weight})
+	}
+	for hospital := range reports {
+		reports[hospital].Levels = average.Manifest.ComputeMedianLevels(normReports[hospital])
+	}
+	return reports
+}
