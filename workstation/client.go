@@ -47,8 +47,8 @@ type Config struct {
 	// BootstrapPeer is KEY@HOST:PORT of a current validator, from which the client learns the others. It is needed
 	// only if no validator of the genesis file has kept its key and address. Its answers are verified like all others.
 	BootstrapPeer string
-	// AllowedPrivacy, unless it is empty, lists the only privacy policies under which the client checks in. The hospital
-	// must also have accepted the policy.
+	// AllowedPrivacy, unless it is empty, lists the only privacy policies under which the client checks in. The
+	// hospital must also have accepted the policy.
 	AllowedPrivacy []string
 	// HospitalKey is the public key of the hospital's validator or gateway. It is needed only if that key has been
 	// replaced, and the new one then accepts a weaker privacy policy.

@@ -88,7 +88,7 @@ func (settings *Settings) validateCohort() error {
 		return errors.New("privacy=cohort requires norm_limit, because an adaptive limit would clip an update by a " +
 			"factor that hospitals can move")
 	case len(settings.Cohort) > MaxCohortBytes:
-		return fmt.Errorf("the names of the cohort exceed %d bytes; list fewer workstations with cohort=NAME,NAME,...",
+		return fmt.Errorf("the names of the cohort exceed %d bytes; list fewer workstations with cohort=NAME,NAME",
 			MaxCohortBytes)
 	}
 	return nil

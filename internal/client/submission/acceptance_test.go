@@ -84,7 +84,8 @@ func TestQuorumCannotFakeOrReplayAnAcceptance(t *testing.T) {
 					opening.Hospitals = []membership.Hospital{{Name: "own", Key: step.acceptance.Key}}
 				}
 				err := trust.CheckAcceptance(opening, AcceptanceSource{"own", founding, test.confirmedKey})
-				if (err == nil) != (step.expected == "") || err != nil && !strings.Contains(err.Error(), step.expected) {
+				if (err == nil) != (step.expected == "") ||
+					err != nil && !strings.Contains(err.Error(), step.expected) {
 					t.Fatalf("step %d: the refusal is %v, expected %q", index, err, step.expected)
 				}
 				// The process restarts after each round.

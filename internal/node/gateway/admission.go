@@ -36,7 +36,8 @@ func (gateway *Gateway) findRefusal(member *Member, isRepeated bool) *protocol.R
 	switch {
 	case gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,
-			"workstation %d cannot take part: training is paused or its hospital is suspended", member.workstation)
+			"workstation %d cannot take part: training is paused, its hospital is suspended, or the privacy policy "+
+				"excludes it", member.workstation)
 	case isRemote && !gateway.Round.Committee.HasValidator(member.home):
 		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")

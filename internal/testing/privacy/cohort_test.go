@@ -169,7 +169,7 @@ func TestCohortReleasesNoRoundWithoutTheVictim(t *testing.T) {
 	}
 }
 
-// The victim's 10 samples are capped at 4 times the third largest count, which the faulty workstation moves from 1 to 2.
+// The victim's 10 samples are capped at 4 times the third largest count, which the faulty one moves from 1 to 2.
 func TestCohortFreezesTheWeightCap(t *testing.T) {
 	setCohort := func(consortium *differencing, count int) {
 		settings := map[string]string{"cohort": membership.FormatCohort(listCohortNames(count))}
@@ -215,7 +215,8 @@ func TestRoundDoesNotWaitForARefusingHospital(t *testing.T) {
 	})
 	for _, validator := range consortium.Validators[:victimID] {
 		policy := membership.Policy{Privacy: membership.PrivacyExact}
-		validator.SubmitAction(&governance.Action{Accept: membership.SignAcceptance(validator.Key, ledgerID, policy, 1)})
+		acceptance := membership.SignAcceptance(validator.Key, ledgerID, policy, 1)
+		validator.SubmitAction(&governance.Action{Accept: acceptance})
 	}
 	consortium.RunFor(2 * nodetest.PhaseTimeout)
 
