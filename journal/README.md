@@ -69,7 +69,9 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [The workstation agent and its trainers](workstation-agent.md) | One message for both Flower APIs, by [library-assumptions.md](library-assumptions.md); tasks for a late trainer, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
 | [A trainer's views, signals and processes, and a model's ties, dtypes and shards](trainer-views-signals-and-ties.md) | |
-| [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md) |
+| [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md); a chain for each remote hospital, by [remote-chain.md](remote-chain.md) |
+| [One remote chain for each validator](remote-chain.md) | |
+| [When a model is downloaded a second time](model-downloads.md) | |
 | [The light gateway](light-gateway.md) | |
 | [Member hospitals](member-hospitals.md) | |
 | [One pool of memory for all members](member-memory.md) | |
@@ -361,7 +363,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A faulty validator could deny the credit of a replaced key](bug-validator-denies-a-replaced-keys-credit.md) | |
 | [Concurrent commands used up a member's actions](bug-concurrent-commands-spend-a-members-quota.md) | |
 | [A member's workstations never learned the outcome of a lost round](bug-serial-receipt-searches-outlast-proofs.md) | |
-| [Proofs of absence still cost current rounds behind a member's slow link (partly fixed)](bug-proofs-of-absence-fill-a-members-link.md) | |
+| [Proofs of absence still cost current rounds behind a member's slow link](bug-proofs-of-absence-fill-a-members-link.md) | |
 | [A validator that moved right after the change of its address stranded its firewalled workstations](bug-restart-hides-the-new-address.md) | |
 | [The rule for static lines ruined singular covariances](bug-static-lines-ruin-covariances.md) | |
 | [A restarted validator cut the grace period short](bug-notice-before-the-first-heartbeat.md) | |

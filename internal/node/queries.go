@@ -86,6 +86,9 @@ func (session *Session) answerRoster() {
 	case roundNumber == state.Domain.Round && state.Roster != nil:
 		response := protocol.Response{Roster: state.Roster.Bytes}
 		if timer := node.roleManager.roles.timer; node.roleManager.roles.gateway != nil && !timer.IsDue() {
+			if !timer.IsDeadlineConfirmed() {
+				return
+			}
 			_, deadline := timer.GetWindow()
 			response.Remaining = max(0, deadline.Sub(node.Host.Now()))
 		}

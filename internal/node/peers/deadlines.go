@@ -19,7 +19,12 @@ func (table *Table) FindDeadline(
 // IsDeadlineBounded reports whether 2f+1 peers state a deadline, so that the result of FindDeadline is also not after
 // the latest honest one.
 func (table *Table) IsDeadlineBounded(committee *identity.Committee, round uint64, phase protocol.Phase) bool {
-	return len(table.listDeadlines(committee, round, phase, Status.hasDeadline)) >= 2*committee.GetThreshold()-1
+	return table.CountDeadlines(committee, round, phase) >= 2*committee.GetThreshold()-1
+}
+
+// CountDeadlines returns how many peers state a deadline for phase of round.
+func (table *Table) CountDeadlines(committee *identity.Committee, round uint64, phase protocol.Phase) int {
+	return len(table.listDeadlines(committee, round, phase, Status.hasDeadline))
 }
 
 func (status Status) hasDeadline() bool { return status.IsDue || status.Remaining != 0 }

@@ -1,0 +1,29 @@
+# When a model is downloaded a second time
+
+## Problem
+
+After 60 s without the model, each agent asked another hospital too. Behind a slow link, its own validator was still fetching that model, and now shared the link with a copy for each agent.
+The same 60 s also ended the wait for a model that was arriving, so a large one caused further downloads over a full link.
+
+## Options
+
+| Rule | Verdict |
+|---|---|
+| A timeout from the size and the approved rate alone | Fails on a link below its approved rate, and makes a gateway that withholds the model cost as long as a real transfer: 79 minutes for 40 copies of 400 MB at 30 Mbit/s |
+| Never leave a ready own gateway | One that is stuck costs every round |
+| **Progress, under a bound from size and rate** | Chosen |
+
+A heartbeat for a pending model says whether the gateway has received chunks since the last one. Any chunk counts, because the gateway may need shards, sums or stripes first, and because a second download
+harms exactly when the link is in use. Only an own gateway's word counts, for at most a round. Once a body begins, the silence timeout covers a stall, and the approved rate bounds a trickle.
+
+## Results
+
+12 agents and their validator behind one shaped downlink, a model of 36 MB, 200 s for uploads, and the default approved rate. One run for each cell.
+
+RESULTS
+
+The timeout of a countersignature had the same fault. It now grows by 30 ns for each parameter, ten times the portable fingerprint kernel. That is derived, not measured on slow machines.
+
+## Not covered
+
+An own gateway that reports "not ready" is left after 3 s, whatever it is fetching.
