@@ -20,7 +20,14 @@ harms exactly when the link is in use. Only an own gateway's word counts, for at
 
 12 agents and their validator behind one shaped downlink, a model of 36 MB, 200 s for uploads, and the default approved rate. One run for each cell.
 
-RESULTS
+| Downlink | Before: second downloads | Result | After: second downloads | Result |
+|---|---|---|---|---|
+| 2 Mbit/s | not counted | Model after 107 to 113 s | not counted | Model after 96 to 99 s |
+| 1.7 Mbit/s | 12 | All credited after 153 s | 0 | All credited after 119 s |
+| 1.5 Mbit/s | 24 | All 12 lost | 0 | All 12 lost |
+| 1.2 Mbit/s | 12 or more | All 12 lost | 0 | All 12 lost |
+
+The second downloads are gone, but no run shows that this alone saves a round. In the last two rows the validator itself did not get the model in time: 36 MB take 192 and 240 s there.
 
 The timeout of a countersignature had the same fault. It now grows by 30 ns for each parameter, ten times the portable fingerprint kernel. That is derived, not measured on slow machines.
 

@@ -19,7 +19,7 @@ type Kind string
 
 // Kinds of change, with the fields that each uses.
 const (
-	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, Quota, SampleQuota, link rate, RequestProof
+	AddHospital     Kind = "add_hospital"     // Name, Address, Key, ShareKey, both quotas, link rate, RequestProof
 	AddMember       Kind = "add_member"       // As AddHospital, without ShareKey
 	PromoteMember   Kind = "promote_member"   // As ReplaceKey
 	RemoveHospital  Kind = "remove_hospital"  // Name
@@ -147,7 +147,8 @@ func (change *Change) describeFields() (text string, stated Change) {
 		return fmt.Sprintf("set the sample quota of hospital %q to %d", change.Name, change.SampleQuota), stated
 	case SetLinkRate:
 		stated.LinkMbitPerSecond = change.LinkMbitPerSecond
-		return fmt.Sprintf("set the link rate of hospital %q to %d Mbit/s", change.Name, change.LinkMbitPerSecond), stated
+		text = fmt.Sprintf("set the link rate of hospital %q to %d Mbit/s", change.Name, change.LinkMbitPerSecond)
+		return text, stated
 	case AddAuditor:
 		stated.Key = change.Key
 		stated.CanReadModels = change.CanReadModels

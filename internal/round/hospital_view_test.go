@@ -28,7 +28,8 @@ func TestHospitalViewSeesOnlyItsPartOfMixedBundles(t *testing.T) {
 		commitments := make([]byte, fixture.Scheme.GetCommitmentsLength())
 		group.CheckIns = append(group.CheckIns,
 			protocol.CheckIn{Workstation: workstation, SampleCount: 1, Commitments: commitments})
-		manifest.Commitment.Members = append(manifest.Commitment.Members, protocol.BatchMember{Workstation: workstation})
+		member := protocol.BatchMember{Workstation: workstation}
+		manifest.Commitment.Members = append(manifest.Commitment.Members, member)
 		manifest.Countersignatures = append(manifest.Countersignatures, protocol.Countersignature{})
 	}
 	acceptances := slices.Repeat([]protocol.Acknowledgement{{Accepted: protocol.Bitmap{0b1111}}}, 3)
@@ -36,10 +37,8 @@ func TestHospitalViewSeesOnlyItsPartOfMixedBundles(t *testing.T) {
 		protocol.CheckInCertificate{Group: group, Acknowledgements: acceptances}))
 	fixture.executeQuorum(protocol.PayloadRosterNotice, protocol.Notice{})
 	firstIndex := fixture.Frontier.Size
-	entries, _ := fixture.ExecuteBlock(&protocol.FinalizedBlock{
-		Height:   fixture.Height + 1,
-		Payloads: []*protocol.Payload{newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{Manifest: manifest})},
-	})
+	payloads := []*protocol.Payload{newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{Manifest: manifest})}
+	entries, _ := fixture.ExecuteBlock(&protocol.FinalizedBlock{Height: fixture.Height + 1, Payloads: payloads})
 
 	events := fixture.ListEvents(hospital)
 	opening, err := wire.Decode[protocol.Opening](fixture.OpeningBytes)

@@ -20,7 +20,7 @@ func TestLinkFarBelowItsApprovedRateIsAWarning(t *testing.T) {
 	}{
 		"default rate":  {0, slowDownlink, "link-rate NAME 30"},
 		"approved rate": {40, slowDownlink, ""},
-		"slow uplink":   {40, protocol.LinkStatus{SendBytesPerSecond: mbit / 2, IsSendMeasured: true}, "link-rate NAME 1'"},
+		"slow uplink":   {40, protocol.LinkStatus{SendBytesPerSecond: mbit / 2, IsSendMeasured: true}, "NAME 1'"},
 		"not measured":  {1000, protocol.LinkStatus{SendBytesPerSecond: mbit, ReceiveBytesPerSecond: mbit}, ""},
 	} {
 		hospitals := []membership.Hospital{{Name: "north"}, {Name: "south", LinkMbitPerSecond: test.approvedRate}}

@@ -71,9 +71,9 @@ func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gat
 	return order
 }
 
-// preferFastLinks sorts order by each gateway's rank in it, divided by its hospital's approved link rate. So equal rates
-// keep the order, and a gateway's share of the first ranks is about proportional to its rate. No rate counts for more
-// than the (f+1)-th highest, so that all hospitals never meet at one validator, or only at faulty ones.
+// preferFastLinks sorts order by each gateway's rank in it, divided by its hospital's approved link rate. So equal
+// rates keep the order, and a gateway's share of the first ranks is about proportional to its rate. No rate counts for
+// more than the (f+1)-th highest, so the hospitals neither meet at one validator nor use only faulty ones.
 func preferFastLinks(order []Gateway, hospitals []membership.Hospital) {
 	rates := map[string]int64{}
 	for _, hospital := range membership.ListValidators(hospitals) {

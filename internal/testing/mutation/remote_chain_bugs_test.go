@@ -11,8 +11,8 @@ var remoteChainBugs = []bug{{
 	detectors: []string{"node/gateway.TestRemoteBatchesSplitAtTheirBudgetAtTheDeadline"},
 }, {
 	name: "no slots are kept for split batches", file: "node/gateway/remote_chain.go",
-	original: "return estimate.batchCount", replacement: "return 0",
-	detectors: []string{"node/gateway.TestRemoteUploadsUpToTheDeadlineAreCredited"},
+	original: "return estimate.batchCount", replacement: "return 1",
+	detectors: []string{"node/gateway.TestRemoteBatchesSplitAtTheirBudgetAtTheDeadline"},
 }, {
 	name: "suspects stay in every remote draft", file: "node/gateway/remote_chain.go",
 	original: "failures.consecutiveCount >= maxFailureCount", replacement: "false",
