@@ -10,7 +10,7 @@ expect_failure 'proposals .1 2. await' fedledger governance approve 2 --director
 expect_output 'approved by +north$' fedledger governance show 2 --directory north
 
 # A hospital needs a quorum to claim more samples, for an enrolled workstation or for a new one.
-expect_output '^north .* 2000 \(40.0%\) +2000$' fedledger genesis show genesis.json
+expect_output '^north .* 2000 \(40.0%\) +2000 +100 Mbit/s$' fedledger genesis show genesis.json
 sed 's/,1000,/,100000,/' west.csv > inflated.csv
 expect_failure 'above its sample quota of 1000' fedledger hospital enroll inflated.csv --directory west
 add_workstation south pet
@@ -21,10 +21,15 @@ expect_output 'sample quota +4000 \(50.0%\), from 1000 \(20.0%\) with 1000 enrol
 echo "west-ct,$(grep south-pet south.csv | cut -d , -f 2),1000" > copied.csv
 fedledger hospital enroll copied.csv --directory west --wait
 fedledger hospital enroll south.csv --directory south --wait
-expect_output '^south .* 4000 \(50.0%\) +2000$' fedledger governance show --directory south
+expect_output '^south .* 4000 \(50.0%\) +2000 +100 Mbit/s$' fedledger governance show --directory south
 grep south-pet south.csv | sed s/south-pet/west-ct/ > replayed.csv
 expect_failure 'no valid possession_proof' fedledger hospital enroll replayed.csv --directory west \
   --restore-key "$(cut -d , -f 2 replayed.csv)"
+
+# A quorum approves a link rate.
+expect_failure 'whole number of Mbit/s' fedledger governance propose link-rate south 0.5 --directory south
+apply_change link-rate south 30
+expect_output '^south .* 30 Mbit/s$' fedledger governance show --directory north
 
 # A proposed model keeps the current rules, and a proposal lists what it changes.
 {
