@@ -17,8 +17,8 @@ type gatewayState struct {
 	// hasMissingWorkstation is about the gateway's own hospital. mayServeRemote is set for a validator while the
 	// hospital of any validator has a missing workstation.
 	isSuspended, hasMissingWorkstation, mayServeRemote bool
-	// isDrained is the gateway's last statement, and hasWaitingWorkstations a current one during check-in.
-	isDrained, hasWaitingWorkstations bool
+	// isDrained is the gateway's last statement. isBusy and, in check-in, hasWaitingWorkstations are current ones.
+	isDrained, isBusy, hasWaitingWorkstations bool
 	// mayHaveLostUploads is set for a gateway that was in service when the uploads began, or later.
 	mayHaveLostUploads bool
 	// silence is the time since its last heartbeat in service, and waited that since the deadline. Neither includes
@@ -34,7 +34,8 @@ func isAwaited(gateway gatewayState) bool {
 		return false
 	case gateway.waited >= gateway.bound:
 		return false
-	case gateway.hasMissingWorkstation && gateway.hasWaitingWorkstations:
+	case gateway.isBusy, gateway.hasMissingWorkstation && gateway.hasWaitingWorkstations:
+		// This holds out of service too: when the gateway returns, its workstations leave the others at once.
 		return true
 	case gateway.isDrained:
 		return false
@@ -71,6 +72,7 @@ func (timer *Timer) updateHolds(own peers.Status) {
 			hasMissingWorkstation:  state.CountMissing(gateway.GetHospital()) > 0,
 			mayServeRemote:         mayServeRemote && !state.Committee.IsLightGateway(gateway),
 			isDrained:              status.IsDrained(state.Domain.Round, timer.phase),
+			isBusy:                 status.IsBusyIn(state.Domain.Round, timer.phase) && isConnected,
 			hasWaitingWorkstations: timer.phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations && isConnected,
 			mayHaveLostUploads:     timer.phase == protocol.PhaseSubmit && servedAt.After(servedSince),
 			silence:                silence,

@@ -12,6 +12,7 @@ func TestIsAwaited(t *testing.T) {
 		remote
 		suspended
 		drained
+		busy
 		waiting
 		served
 	)
@@ -31,6 +32,9 @@ func TestIsAwaited(t *testing.T) {
 		"just within the timeout":       {missing, timeout - 1, 0, true},
 		"silent before the deadline":    {missing, timeout, 0, false},
 		"silent, only for remote ones":  {remote | served, timeout, 0, false},
+		"busy while out of service":     {remote | busy, time.Hour, 0, true},
+		"busy at its bound":             {missing | busy, 0, bound, false},
+		"busy, but nobody is missing":   {busy, 0, 0, false},
 		"waiting workstations":          {missing | waiting | drained, 0, 0, true},
 		"waiting while out of service":  {missing | waiting, time.Hour, 0, true},
 		"waiting at its bound":          {missing | waiting, 0, bound, false},
@@ -44,6 +48,7 @@ func TestIsAwaited(t *testing.T) {
 		actual := isAwaited(gatewayState{
 			hasMissingWorkstation: test.flags&missing != 0, mayServeRemote: test.flags&remote != 0,
 			isSuspended: test.flags&suspended != 0, isDrained: test.flags&drained != 0,
+			isBusy:                 test.flags&busy != 0,
 			hasWaitingWorkstations: test.flags&waiting != 0, mayHaveLostUploads: test.flags&served != 0,
 			silence: test.silence, waited: test.waited, silenceTimeout: timeout, bound: bound,
 		})

@@ -13,8 +13,12 @@ import (
 // A member is live until it has made no progress for the grace period. Only its own gateway can judge that, because a
 // gateway sends nothing while it receives and sums (journal/drained-gateways.md).
 
-// progressStepCount divides an update into the steps that count as progress.
-const progressStepCount = 16
+const (
+	// progressStepCount divides an update into the steps that count as progress.
+	progressStepCount = 16
+	// linkFlowCount is the number of flows that may share a hospital's link, most of them its gateway's shards.
+	linkFlowCount = 128
+)
 
 // IsBusy reports whether the gateway holds or awaits a check-in or an update that it still expects to be finalized.
 func (gateway *Gateway) IsBusy() bool {
@@ -69,11 +73,12 @@ func (list *memberList) updateIdleTimes() {
 	}
 }
 
-// computeStepBytes returns a part of the update, or of what the slower approved link carries in the grace period.
+// computeStepBytes returns a part of the update, or a flow's part of the slower approved link in the grace period.
 func (list *memberList) computeStepBytes(member *Member) int64 {
 	hospitals := list.Round.Membership.Hospitals
 	rate := min(hospitals[member.home].GetLinkBytesPerSecond(), hospitals[list.Hospital].GetLinkBytesPerSecond())
-	return min(int64(member.upload.GetSizeBytes()), rate*list.getGracePeriod().Milliseconds()/1000) / progressStepCount
+	linkBytes := rate * list.getGracePeriod().Milliseconds() / 1000
+	return min(int64(member.upload.GetSizeBytes())/progressStepCount, linkBytes/linkFlowCount)
 }
 
 // measureUnpausedTime returns the time since its last call, without the validators' pauses after the deadline.

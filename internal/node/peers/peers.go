@@ -41,7 +41,8 @@ type Status struct {
 	IsDue bool
 	// IsBusy announces that the sender's gateway has a live submission, or a group or batch that is not finalized.
 	IsBusy bool
-	// IsOutOfService states that the sender has not caught up, or that no quorum hears it. Notices treat it as silent.
+	// IsOutOfService states that the sender has not caught up, or that no quorum hears it. Unless it is busy, notices
+	// treat it as silent.
 	IsOutOfService bool
 	// HasWaitingWorkstations announces that a workstation of the sender's hospital has recently found the sender not
 	// ready. It applies to the receiver's check-in phase, which the sender may not have reached yet.
@@ -56,8 +57,12 @@ type Status struct {
 
 // AnnouncesWork reports whether the notices that end phase of round should wait for the sender.
 func (status Status) AnnouncesWork(round uint64, phase protocol.Phase) bool {
-	return status.Round == round && status.Phase == phase && status.IsBusy ||
-		phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations
+	return status.IsBusyIn(round, phase) || phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations
+}
+
+// IsBusyIn reports whether the sender has work in phase of round.
+func (status Status) IsBusyIn(round uint64, phase protocol.Phase) bool {
+	return status.Round == round && status.Phase == phase && status.IsBusy
 }
 
 // IsDrained reports whether the sender has nothing more to deliver in phase of round. It may withdraw that.

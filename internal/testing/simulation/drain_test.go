@@ -100,3 +100,20 @@ func TestPausedGatewayAndItsStandbyShareASlowLink(t *testing.T) {
 	}}
 	requireCount(t, runSchedule(t, schedule), "receipts", workstationsPerRound)
 }
+
+// The workstations cancel their uploads to other hospitals as soon as their validator is ready again, which may be
+// before its heartbeat has told that to the others.
+func TestPhaseWaitsForAGatewayThatReturnsDuringRemoteUploads(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		schedule := newSlowLinkSchedule(600_000)
+		schedule.Seed = seed
+		hospital := &schedule.Hospitals[standbyHospital]
+		hospital.Standby, hospital.IsFirewalled = nil, false
+		schedule.Faults = []simulation.Fault{{
+			Kind: simulation.FaultIsolation, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{standbyHospital},
+			Delay: slowLinkSubmitTimeout + time.Duration(seed)*time.Second/2, Duration: 15 * time.Second,
+		}}
+		requireCount(t, runSchedule(t, schedule), "receipts", workstationsPerRound)
+	}
+}
