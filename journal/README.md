@@ -26,7 +26,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 |---|---|
 | [Sealing and delivering batches](sealing-rule.md) | |
 | [The close bound and cumulative batches](close-bound.md) | |
-| [Deadlines and notices](deadline-notices.md) | |
+| [Deadlines and notices](deadline-notices.md) | The grace period, by [drained-gateways.md](drained-gateways.md) |
+| [A phase ends when the gateways are drained](drained-gateways.md) | |
 | [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Survivors and weights](survivors-and-weights.md) | |
 
@@ -287,7 +288,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A founding model with a manifest above 192 KiB could not be restored](bug-large-manifest-not-restorable.md) | |
 | [The fetch of a large model never ended](bug-large-models-never-arrive.md) | |
 | [`--last-round` exited with that round `unknown`](bug-last-round-stays-unknown.md) | |
-| [A link loss shortly before the upload deadline cost the round beside a healthy standby](bug-late-link-loss.md) | |
+| [A link loss shortly before the upload deadline cost the round beside a healthy standby](bug-late-link-loss.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
 | [Late answers could halt a light gateway](bug-late-status-halts-light-gateway.md) | |
 | [After a restore without a role, later backups lacked it too](bug-later-backups-lack-role.md) | |
 | [After an upgrade, a payload of the old protocol stayed pending and got its author banned](bug-legacy-payload-stays-pending.md) | |
@@ -373,7 +374,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Two open faults around investigations](bug-open-limits-of-investigations.md) | |
 | [An outage around a deadline cost punctual workstations their credit](bug-outage-around-a-deadline.md) | |
 | [A command's unmasked output stayed on disk after its round](bug-output-outlives-round.md) | |
-| [Overload cost punctual workstations their credit](bug-overload-costs-credit.md) | |
+| [Overload cost punctual workstations their credit](bug-overload-costs-credit.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
 | [An oversized update was trained again until the round ended](bug-oversized-update-retrains.md) | |
 | [A workstation believed its own gateway's epoch](bug-own-gateway-hides-an-epoch.md) | |
 | [A validator with a new key treated its own workstations as remote](bug-own-workstations-stayed-remote.md) | |
@@ -438,10 +439,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
-| [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | |
+| [A gateway that restarted within the grace period lost its punctual updates](bug-short-gateway-crash-loses-credit.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
 | [A receipt could hold a signature that other Ed25519 verifiers refuse](bug-signature-with-torsion.md) | |
-| [A silent colleague costs the round in a failover on a slow link](bug-silent-colleague-in-a-failover.md) | |
-| [A gateway's silent failure after the deadline costs the round on a slow link](bug-silent-failure-after-the-deadline.md) | |
+| [A silent colleague costs the round in a failover on a slow link](bug-silent-colleague-in-a-failover.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
+| [A gateway's silent failure after the deadline costs the round on a slow link](bug-silent-failure-after-the-deadline.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
 | [An action past a round's limit waited without a message](bug-silent-wait-at-action-limit.md) | |
 | [The simulator waited for the ordering of a check-in reference](bug-simulator-awaits-references.md) | |
 | [Four slow uploads cost a colleague its credit at a remote gateway](bug-slow-uploads-block-the-queue.md) | |
@@ -455,7 +456,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A standby that had refused an upload as late was not asked again after the validator's crash](bug-standby-refusal-blocks-the-repeated-upload.md) | |
 | [A standby refused the updates of a validator that crashed at the deadline](bug-standby-refuses-a-repeated-upload.md) | |
 | [A standby split simultaneous repeated uploads into several batches](bug-standby-splits-repeated-uploads.md) | |
-| [A standby splits the repeated uploads after a silent failure](bug-standby-splits-uploads-after-a-silent-failure.md) | |
+| [A standby splits the repeated uploads after a silent failure](bug-standby-splits-uploads-after-a-silent-failure.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
 | [Validators that missed a lost close released a workstation's other secret (partly fixed)](bug-survivors-release-the-other-secret.md) | |

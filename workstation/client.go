@@ -256,21 +256,18 @@ func (client *Client) enterRound(
 	return client.round, nil
 }
 
-// getSettings returns the latest settings that the client has verified.
-func (client *Client) getSettings() *membership.Settings {
+// getRoundTimeout returns a time that no wait within a healthy round exceeds, by the latest verified settings.
+func (client *Client) getRoundTimeout() time.Duration {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
+	founders := client.genesis.membership
+	hospitals, settings, manifest := founders.Hospitals, &founders.Settings, &founders.Manifest
 	if client.round != nil {
-		return &client.round.opening.Settings
+		opening := client.round.opening
+		hospitals, settings, manifest = opening.Hospitals, &opening.Settings, &opening.Manifest
 	}
-	return &client.genesis.membership.Settings
-}
-
-// getRoundTimeout returns a time that no wait within a healthy round exceeds.
-func (client *Client) getRoundTimeout() time.Duration {
-	settings := client.getSettings()
-	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod+
-		settings.GracePeriod)
+	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod) +
+		membership.ComputeLongestHold(hospitals, settings, settings.GetUpdateLength(manifest))
 }
 
 // GetReceipt waits until the workstation is credited in round, or returns an *OutcomeError once it cannot be.

@@ -118,7 +118,8 @@ type Request struct {
 	KnownSize int64 `cbor:",omitempty"`
 	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
 	NormLevels model.NormLevels `cbor:",omitempty"`
-	// IsRepeated states in BeginUpload that a gateway of the own hospital has failed after it received the update.
+	// IsRepeated states in BeginUpload that the submission began before the deadline, and that no other gateway is
+	// working on it. Each gateway then takes it once after the deadline.
 	IsRepeated bool `cbor:",omitempty"`
 	// Hospitals names the lost validators in ConfirmLoss.
 	Hospitals []string `cbor:",omitempty"`

@@ -98,7 +98,7 @@ type LinkStatus struct {
 	IsSendMeasured    bool `json:"send_measured"`
 	IsReceiveMeasured bool `json:"receive_measured"`
 	// RequiredSendBytesPerSecond disperses the last batches within the hospital's bound.
-	// RequiredReceiveBytesPerSecond brings the shards and sums of a round's close before the next check-in phase ends.
+	// RequiredReceiveBytesPerSecond brings a shard of each hospital's last batches within it.
 	RequiredSendBytesPerSecond    uint64 `json:"required_send_bytes_s"`
 	RequiredReceiveBytesPerSecond uint64 `json:"required_receive_bytes_s"`
 }

@@ -18,17 +18,13 @@ func DescribeLink(rates host.LinkRates, context *round.Context, self identity.Pu
 		sizeBytes := shardCount * field.ElementSize * context.Layout.GetShardLength()
 		return uint64(float64(sizeBytes) / duration.Seconds() / host.UsableShare)
 	}
-	settings := &context.Study.Settings
-	gracePeriod := time.Duration(settings.GracePeriod)
+	gracePeriod := time.Duration(context.Study.Settings.GracePeriod)
 	hospital := &membership.Hospital{}
 	if gateway, isEnrolled := context.FindGateway(self); isEnrolled {
 		hospital = &context.Membership.Hospitals[gateway.GetHospital()]
 	}
-	// The batches of the hospital's bound may share its grace period.
-	bounds := context.GetDrainBounds()
-	batchTime := bounds.GetBatchTime(hospital)
-	batchTime += gracePeriod / (bounds.GetDeliveryTime(hospital) / batchTime)
-	closeShardCount := len(context.Membership.Hospitals) + context.Committee.GetThreshold()
+	// The bound must hold the batch in transit and the last one. Its third batch is the margin for the measurement.
+	batchTime := (gracePeriod + context.GetDrainBounds().GetDeliveryTime(hospital)) / 2
 	return protocol.LinkStatus{
 		SendBytesPerSecond:    uint64(rates.Send / host.UsableShare),
 		ReceiveBytesPerSecond: uint64(rates.Receive / host.UsableShare),
@@ -36,6 +32,6 @@ func DescribeLink(rates host.LinkRates, context *round.Context, self identity.Pu
 		IsReceiveMeasured:     rates.IsReceiveMeasured,
 
 		RequiredSendBytesPerSecond:    computeRate(len(context.Committee.Keys)-1, batchTime),
-		RequiredReceiveBytesPerSecond: computeRate(closeShardCount, gracePeriod+time.Duration(settings.CheckInTimeout)),
+		RequiredReceiveBytesPerSecond: computeRate(len(context.Membership.Hospitals)-1, batchTime),
 	}
 }

@@ -20,8 +20,8 @@ func TestApprovedLinkRateIsNeverAtRisk(t *testing.T) {
 		state, _ := round.Open(snapshot)
 		link := statistics.DescribeLink(host.LinkRates{}, state.Context, hospital.Key)
 		actual := float64(link.RequiredSendBytesPerSecond)
-		if approved := float64(approvedMbitPerSecond) * bytesPerMbit; actual > approved || actual < approved/2 {
-			t.Errorf("the required uplink is %.0f bytes/s, expected 50%% to 100%% of %.0f", actual, approved)
+		if approved := float64(approvedMbitPerSecond) * bytesPerMbit; actual > 0.67*approved || actual < 0.4*approved {
+			t.Errorf("the required uplink is %.0f bytes/s, expected 40%% to 67%% of %.0f", actual, approved)
 		}
 	}
 }

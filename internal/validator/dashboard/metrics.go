@@ -153,7 +153,7 @@ func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
 	}
 	sink.addGauge("round_age_seconds", "Time since this process saw the round open.",
 		status.Time.Sub(round.OpenedAt).Seconds())
-	sink.addGauge("round_schedule_seconds", "Sum of round_period, both timeouts and both grace periods.",
+	sink.addGauge("round_schedule_seconds", "Sum of round_period, both timeouts and the longest bounds after them.",
 		computeRoundSchedule(inspection.Membership).Seconds())
 	for state, count := range map[string]int{
 		"eligible": round.EligibleCount, "checked_in": round.RosterCount, "credited": round.CreditedCount,

@@ -33,7 +33,7 @@ func AssessResources(status *protocol.Status) []Resource {
 			"The validators wait only as long as the approved link rate needs, so the last updates of a round may "+
 				"earn nothing until a quorum approves the true rate."),
 		assessLink("downlink", link.ReceiveBytesPerSecond, link.RequiredReceiveBytesPerSecond, link.IsReceiveMeasured,
-			"A round's shards may still fill the link when the next check-in ends."),
+			"The shards of the last batches arrive too late to be acknowledged, and the validator may lag."),
 	}
 	if status.IsLightGateway {
 		return resources[:1] // It receives no shards, syncs no blocks and does not measure steal.
