@@ -46,6 +46,15 @@ groups:
           summary: The {{ $labels.resource }} of this machine can cost its hospital credit.
           fix: Run 'fedledger doctor', which states the measurement, its limit and the remedy.
 
+      # A single failure of a task that runs on demand expires after 15 minutes.
+      - alert: FedledgerTaskFailing
+        expr: fedledger_task_failing == 1
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: The background task {{ $labels.task }} keeps failing at {{ $labels.instance }}.
+          fix: Run 'fedledger doctor', or 'fedledger workstation status' on a workstation, for the cause and the remedy.
+
       - alert: FedledgerHistoryConflict
         expr: fedledger_history_conflict == 1
         labels: {severity: critical}

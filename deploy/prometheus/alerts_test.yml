@@ -64,6 +64,8 @@ tests:
       - {series: 'fedledger_last_round_eligible_workstations{instance="dropouts"}', values: 2400x40}
       - {series: 'fedledger_disk_available_bytes{instance="healthy"}', values: 11000000000x40}
       - {series: 'fedledger_disk_available_bytes{instance="full"}', values: 9000000000x40}
+      - {series: 'fedledger_task_failing{instance="healthy", task="spool"}', values: 0x24 1x15}
+      - {series: 'fedledger_task_failing{instance="read-only", task="share_key_rotation"}', values: 1x40}
       - {series: 'fedledger_history_conflict{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_history_conflict{instance="halted"}', values: 1x40}
       - {series: 'fedledger_missing_log_entries{instance="healthy"}', values: 0x30 900x9}
@@ -128,6 +130,7 @@ tests:
           - {labels: '{alertname="FedledgerStandbyDown", instance="no-standby"}', value: 1}
           - {labels: '{alertname="FedledgerStandbyServing", instance="failing-over"}', value: 1}
           - {labels: '{alertname="FedledgerCreditAtRisk", instance="slow-link"}', value: 1}
+          - {labels: '{alertname="FedledgerTaskFailing", instance="read-only"}', value: 1}
           - {labels: '{alertname="FedledgerHistoryConflict", instance="halted"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumLost", instance="no-quorum"}', value: 1}
           - {labels: '{alertname="FedledgerQuorumAtRisk", instance="at-risk"}', value: 1}

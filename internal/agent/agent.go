@@ -56,6 +56,7 @@ type agent struct {
 	ledgerID string
 	backlog  backlog
 	missed   missedRounds
+	tasks    taskFile
 	// hasRunRound is false until the first round of this process.
 	hasRunRound bool
 	// lastRecordedRound is that of the latest record, or 0.
@@ -175,6 +176,7 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	if err := agent.Directory.restoreCredit(agent.client); err != nil {
 		agent.logger.Debug("no stored receipt certifies the workstation's name", "error", err)
 	}
+	agent.recordHistoryCheck()
 	agent.lastRecordedRound = lastRecord.Round
 	if agent.canResume(lastRecord) {
 		// The backlog must not write a record that a participation may replace.
@@ -276,6 +278,7 @@ func (agent *agent) resumeFromRecord(record *Record) error {
 
 func (agent *agent) waitForRound(ctx context.Context, minRound uint64) (*workstation.Round, error) {
 	return retryRefused(ctx, agent.logger, func() (*workstation.Round, error) {
+		defer agent.recordHistoryCheck()
 		return agent.client.WaitForRound(ctx, minRound)
 	})
 }

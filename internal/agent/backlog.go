@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -67,8 +68,8 @@ func (agent *agent) runBacklog(ctx context.Context, finished <-chan struct{}) er
 		if time.Since(archivedAt) >= archiveInterval {
 			archivedAt = time.Now()
 			err := agent.Directory.archiveRecords(ctx, agent.backlog.listRounds())
-			if err != nil {
-				agent.logger.Warn("cannot archive old records, which keep their files", "error", err)
+			if ctx.Err() == nil {
+				agent.recordTaskResult(host.TaskRecordArchive, err)
 			}
 		}
 		select {
@@ -97,13 +98,13 @@ func (agent *agent) completeBacklog(ctx context.Context) error {
 		// An operator may delete old records.
 		isComplete := errors.Is(err, fs.ErrNotExist) || err == nil && record.Result != nil
 		if err == nil && !isComplete {
-			isMissed, startedAt := record.IsMissed, time.Now()
+			isMissed := record.IsMissed
 			if isMissed && !agent.missed.isCheckDue() {
 				continue
 			}
 			isComplete, err = agent.completeRecord(ctx, record, backlogTimeout)
 			if isMissed {
-				agent.missed.delayNextCheck(record.Result, time.Since(startedAt))
+				agent.missed.delayNextCheck(record.Result, record.proofDuration, isComplete)
 				agent.backlog.deferRound(round)
 			}
 		}
@@ -149,7 +150,9 @@ func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err erro
 	if err != nil || record.Outcome != workstation.OutcomeUnknown {
 		return err
 	}
+	startedAt := time.Now()
 	receipt, err := agent.client.GetReceipt(ctx, record.Round)
+	record.proofDuration = time.Since(startedAt)
 	record.Outcome = workstation.GetOutcome(err)
 	switch record.Outcome {
 	case workstation.OutcomeUnknown:

@@ -108,7 +108,7 @@ func TestLastRoundIsCheckedBeforeTheAgentExits(t *testing.T) {
 
 func TestSuspensionDuringACheckCountsAsATimeout(t *testing.T) {
 	var missed missedRounds
-	missed.delayNextCheck(nil, time.Hour)
+	missed.delayNextCheck(nil, time.Hour, true)
 	if delay, maxDelay := time.Until(missed.nextCheckAt), checkDurationFactor*backlogTimeout; delay > maxDelay {
 		t.Errorf("delay is %v, expected at most %v", delay, maxDelay)
 	}

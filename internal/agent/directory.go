@@ -24,7 +24,8 @@ const configVersion = 1
 // Directory is the path of a workstation's files.
 //
 //	config.toml, identity.key, genesis.json
-//	trust.json         the verified epochs, the validators' addresses and the checkpoint of the last receipt
+//	trust.json         the verified epochs, the validators' addresses and the checkpoints of the last receipts
+//	tasks.json         the failing background tasks; usually absent
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share

@@ -29,6 +29,10 @@ const (
 	// Nothing is known about the link before the first check, so its delay is spread over a longer period.
 	firstCheckWindowPerContribution = 2 * time.Second
 	maxFirstCheckWindow             = 20 * time.Minute
+	// firstRetryDelay follows a check that has timed out, and doubles with each further one. A single timeout is more
+	// often an outage than a slow link.
+	firstRetryDelay = time.Minute
+	maxCheckDelay   = checkDurationFactor * (backlogTimeout - checkLatency)
 	// maxBacklogSizeForCheck is the size of the backlog from which no missed round is added to it.
 	maxBacklogSizeForCheck = 8
 )
@@ -45,6 +49,8 @@ type missedRounds struct {
 	intervals []RoundInterval
 	// nextCheckAt is zero until a round has ended.
 	nextCheckAt time.Time
+	// retryDelay is 0 unless the last proof has timed out.
+	retryDelay time.Duration
 }
 
 // findGap returns the interval between two consecutive records, if any. previousRound is 0 before the first record.
@@ -101,13 +107,23 @@ func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals
 	missed.intervals = append(missed.intervals, intervals...)
 }
 
-// delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it.
-func (missed *missedRounds) delayNextCheck(result *workstation.Result, checkDuration time.Duration) {
+// delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it. proofDuration
+// excludes the wait for that, so it includes no outage before the check.
+func (missed *missedRounds) delayNextCheck(result *workstation.Result, proofDuration time.Duration, isComplete bool) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
 	// Only a suspended process exceeds backlogTimeout.
-	delay := max(computeCheckDelay(result), checkDurationFactor*(min(checkDuration, backlogTimeout)-checkLatency))
-	missed.nextCheckAt = time.Now().Add(delay)
+	delay := checkDurationFactor * (min(proofDuration, backlogTimeout) - checkLatency)
+	switch {
+	case isComplete:
+		missed.retryDelay = 0
+	case result == nil:
+		delay = refusalRetryDelay
+	default:
+		missed.retryDelay = min(max(firstRetryDelay, 2*missed.retryDelay), maxCheckDelay)
+		delay = min(delay, missed.retryDelay)
+	}
+	missed.nextCheckAt = time.Now().Add(max(delay, computeCheckDelay(result)))
 }
 
 func (missed *missedRounds) isCheckDue() bool {

@@ -83,8 +83,17 @@ func lockKeyDirectory(directory string) (keyDirectory string, unlock func(), err
 	if err != nil {
 		return "", nil, err
 	}
-	unlock, err = store.LockRecords(dataDirectory)
-	return keyDirectory, unlock, err
+	// A process of an earlier release locks only its records.
+	unlockRecords, err := store.LockRecords(dataDirectory)
+	if err != nil {
+		return "", nil, err
+	}
+	unlockKeys, err := durable.LockDirectory(keyDirectory, durable.ExclusiveLock)
+	if err != nil {
+		unlockRecords()
+		return "", nil, err
+	}
+	return keyDirectory, func() { unlockKeys(); unlockRecords() }, nil
 }
 
 // findServiceDirectory returns the directory of the validator or gateway that owns keyDirectory. It tries the lexical

@@ -54,6 +54,7 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 	if status.Conflict != "" {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
 	}
+	writeFailingTasks(table, status.FailingTasks)
 	if status.MissingEntryCount > 0 || status.MissingArtifactCount > 0 {
 		fmt.Fprintf(table, "not stored yet\t%d log entries, %d retained models and aggregates\n",
 			status.MissingEntryCount, status.MissingArtifactCount)

@@ -10,12 +10,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/agent"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/workstation"
 )
 
 func newWorkstationStatusCommand() *cobra.Command {
 	var directory agent.Directory
-	var isJSON bool
+	var isJSON, printsMetrics bool
 	var maxCount uint64
 	command := &cobra.Command{
 		Use:   "status",
@@ -25,21 +26,34 @@ func newWorkstationStatusCommand() *cobra.Command {
 			if _, err := directory.LoadConfig(); err != nil {
 				return err
 			}
+			failures, err := directory.ListFailingTasks()
+			if err != nil {
+				return err
+			}
+			if printsMetrics {
+				writeAgentMetrics(command.OutOrStdout(), failures)
+				return nil
+			}
 			records := directory.IterateRecords(maxCount)
 			if isJSON {
-				return writeWorkstationRecords(command.OutOrStdout(), records)
+				return writeWorkstationRecords(command.OutOrStdout(), records, failures)
 			}
+			defer writeFailingTasks(command.OutOrStdout(), failures)
 			return printWorkstationRecords(command.OutOrStdout(), records)
 		},
 	}
 	addWorkstationDirectoryFlag(command, &directory)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with the receipts")
+	command.Flags().BoolVar(&printsMetrics, "metrics", false, "print the failing tasks in the Prometheus text format")
+	command.MarkFlagsMutuallyExclusive("json", "metrics")
 	command.Flags().Uint64Var(&maxCount, "last", 20, "print only this many of the latest rounds; 0 for all")
 	return command
 }
 
 // writeWorkstationRecords writes JSON with one record on each line. It streams, because a year of receipts has 400 MB.
-func writeWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
+func writeWorkstationRecords(
+	output io.Writer, records iter.Seq2[*agent.Record, error], failures []host.TaskFailure,
+) error {
 	writer, separator := bufio.NewWriter(output), "\n"
 	fmt.Fprint(writer, `{"rounds": [`)
 	for record, err := range records {
@@ -53,7 +67,12 @@ func writeWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		fmt.Fprintf(writer, "%s%s", separator, line)
 		separator = ",\n"
 	}
-	fmt.Fprintln(writer, "]}")
+	fmt.Fprint(writer, "]")
+	if len(failures) > 0 {
+		encoded, _ := json.Marshal(failures) // They have been decoded from JSON.
+		fmt.Fprintf(writer, ",\n\"failing_tasks\": %s", encoded)
+	}
+	fmt.Fprintln(writer, "}")
 	return writer.Flush()
 }
 

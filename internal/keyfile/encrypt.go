@@ -32,6 +32,10 @@ func EncryptKeys(keyDirectory string) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
+		if hasHardLinks(path) {
+			return nil, fmt.Errorf("%s has another hard link, which would keep the plaintext; find it with "+
+				"'find / -xdev -samefile' and delete it", path)
+		}
 		if index == 0 {
 			_, err = ParseIdentity(path, content)
 		} else {

@@ -1,10 +1,12 @@
 package keyfile
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -51,19 +53,47 @@ func (directory ShareKeyStore) DeleteAllKeys() error {
 	return err
 }
 
-// removeKeyFile durably removes path, and its target if it is a symbolic link. It removes the link first, because a
-// dangling one would prevent the next start.
+// deletedKeyPrefix starts the name of a key from the first step of its deletion to the last.
+const deletedKeyPrefix = ".deleted-"
+
+// FinishDeletions erases the keys whose deletion has failed or was interrupted.
+func (directory ShareKeyStore) FinishDeletions() error {
+	entries, err := os.ReadDir(string(directory))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), deletedKeyPrefix) {
+			err = errors.Join(err, eraseKeyFile(filepath.Join(string(directory), entry.Name())))
+		}
+	}
+	return err
+}
+
+// removeKeyFile renames path first. A dangling link or an empty key would prevent the next start, and without the link
+// nothing would find its target after a crash.
 func removeKeyFile(path string) error {
-	if _, err := os.Readlink(path); err != nil {
-		return durable.RemoveFile(path)
-	}
-	targetPath, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return durable.RemoveFile(path)
-	}
-	if err := durable.RemoveFile(path); err != nil {
+	deletedPath := filepath.Join(filepath.Dir(path), deletedKeyPrefix+rand.Text())
+	if err := durable.RenameFile(path, deletedPath); err != nil {
 		return err
 	}
-	durable.RemovePartialFiles(filepath.Dir(targetPath), filepath.Base(targetPath))
-	return durable.RemoveFile(targetPath)
+	return eraseKeyFile(deletedPath)
+}
+
+// eraseKeyFile durably removes path, its target if it is a symbolic link, and its content under other hard links.
+func eraseKeyFile(path string) error {
+	if hasHardLinks(path) {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, linkErr := os.Readlink(path)
+	if targetPath, err := filepath.EvalSymlinks(path); linkErr == nil && err == nil {
+		durable.RemovePartialFiles(filepath.Dir(targetPath), filepath.Base(targetPath))
+		if err := durable.RemoveFile(targetPath); err != nil {
+			return err
+		}
+	}
+	return durable.RemoveFile(path)
 }

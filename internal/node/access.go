@@ -36,6 +36,8 @@ type Access struct {
 
 	self    identity.PublicKey
 	context *round.Context
+	// verifier is nil at a light gateway.
+	verifier *auditlog.Verifier
 	// bootstrapPriority is 0 without a bootstrap peer, 1 if the ledger's address of it is used, and 2 if the configured
 	// one is.
 	bootstrapPriority int
@@ -53,6 +55,7 @@ func (node *Node) updateAccess() {
 	memberBytes := 2*escrow.PointLength*context.Scheme.Threshold + 512
 	maxSnapshotBytes := minBodyBytes + memberBytes*len(context.Membership.Workstations)
 	access := &Access{MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), self: node.self, context: context}
+	access.verifier = node.certifier.GetVerifier()
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {
 		access.bootstrapPriority = 1
 		if IsBootstrapAddressPreferred(node.Host.Now()) {
@@ -64,7 +67,7 @@ func (node *Node) updateAccess() {
 		(!isSameRound || node.isEpochUnproven() ||
 			node.Host.Now().Sub(node.openedAt) < departureTimeout)
 	access.replacedKeys = node.listReplacedGateways(previous)
-	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes &&
+	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes && previous.verifier == access.verifier &&
 		slices.Equal(previous.replacedKeys, access.replacedKeys) &&
 		previous.bootstrapPriority == access.bootstrapPriority && previous.admitsDeparted == access.admitsDeparted {
 		return

@@ -20,6 +20,8 @@ type departureDetector struct {
 	rejections map[identity.PublicKey]rejectionPeriod
 	// wasInCommittee is set once a state of this process has listed the validator.
 	wasInCommittee bool
+	// provenEpoch is the latest epoch without the validator that a peer has proven in its refusal, or 0.
+	provenEpoch uint64
 	// isDeparted is the last result of hasDeparted.
 	isDeparted bool
 }
@@ -40,13 +42,13 @@ func (node *Node) HandlePeerRejection(key identity.PublicKey) {
 	rejections[key] = period
 }
 
-// hasDeparted takes the evidence of a trusted later epoch, of the state, or of the peers' refusals.
+// hasDeparted takes the evidence of a proven later epoch, of the state, or of the peers' refusals.
 func (detector *departureDetector) hasDeparted() bool {
 	isSelf := func(validator auditlog.EpochValidator) bool { return validator.Key == detector.self }
 	isInCommittee := detector.state.Committee.FindIndex(detector.self) >= 0
 	detector.wasInCommittee = detector.wasInCommittee || isInCommittee
 	switch {
-	case isInCommittee && detector.isRejectedByHonestPeer():
+	case isInCommittee && (detector.state.Domain.Epoch < detector.provenEpoch || detector.isRejectedByHonestPeer()):
 		return true
 	case detector.isEpochEnded():
 		_, validators := detector.certifier.GetVerifier().GetEpochStart()
@@ -58,7 +60,7 @@ func (detector *departureDetector) hasDeparted() bool {
 	}
 }
 
-// isRejectedByHonestPeer is all that a validator learns if it was down or cut off during its departure. An honest peer
+// isRejectedByHonestPeer covers the peers that have no proof of the departure, as after a loss of data. An honest peer
 // refuses a founder only after its departure. It may also refuse an added validator before it has executed the
 // admission. A quorum includes one that has executed it, and so do f+1 signers of a checkpoint of the state's epoch.
 func (detector *departureDetector) isRejectedByHonestPeer() bool {

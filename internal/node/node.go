@@ -53,6 +53,8 @@ type Config struct {
 	// InitialModel is the canonical file of the genesis model. Without it, the validator fetches it from its peers.
 	InitialModel []byte
 	Logger       *slog.Logger
+	// Tasks, if not nil, gets the result of each run of a background task.
+	Tasks *host.TaskMonitor
 	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
 	TimeoutFactor host.TimeoutFactor
 	// Spool, if not nil, takes the updates with which a round would need more memory than WorkingSetBytes.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
@@ -140,6 +141,7 @@ func (guard *releaseGuard) approveRelease(closure *round.Closure) (saveRelease f
 // that record would cost the shares and shards at the next start. Without a usable record, the validator continues.
 func (guard *releaseGuard) saveReleaseLocked(number uint64, closure wire.Digest) (isSaved bool) {
 	err := guard.ReleaseStore.SaveRelease(number, closure)
+	guard.Tasks.RecordResult(host.TaskReleaseRecord, err)
 	isSaved = err == nil
 	if !isSaved {
 		_, _, loadErr := guard.ReleaseStore.LoadRelease()

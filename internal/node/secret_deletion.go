@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/store"
 )
@@ -50,6 +51,7 @@ func (manager *roleManager) deleteSecretsAfterDeparture() {
 	manager.Logger.Info("deleting the shares and share keys, because the validator is removed or replaced")
 	manager.stopRoles()
 	err := manager.deleteSecrets()
+	manager.Tasks.RecordResult(host.TaskSecretDeletion, err)
 	if err != nil {
 		manager.Logger.Error("cannot delete the share keys; the next start tries again", "error", err)
 	}

@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"fmt"
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -160,12 +159,23 @@ func TestValidatorWithOneRemainingPeerDeletesItsSecrets(t *testing.T) {
 	cluster, directory := removeStoppedValidator(t)
 	cluster.Validators[4].Start()
 	rejectDials(cluster, cluster.Validators[4], cluster.Validators[:1], time.Minute)
-	knownissue.ExpectFailure(t, "a departed validator needs f+1 former peers to learn of its departure", func() error {
-		if len(directory.keys) > 0 {
-			return fmt.Errorf("the departed validator keeps %d share keys, expected 0", len(directory.keys))
-		}
-		return nil
-	})
+	removed := cluster.Validators[4]
+	key, access := removed.Key.GetPublicKey(), cluster.Validators[0].Access
+	proof := access.EncodeDepartureProof(key)
+	// The entry of the new epoch is valid only with its signatures, and says nothing about another validator.
+	removed.Node.HandleDepartureProof(bytes.Replace(proof, []byte("hospital-3"), []byte("hospital-9"), 1))
+	removed.Node.HandleDepartureProof([]byte("[]"))
+	cluster.RunFor(time.Second)
+	if len(directory.keys) != 1 {
+		t.Fatal("the validator has deleted its share key without a valid proof")
+	}
+	removed.Node.HandleDepartureProof(proof)
+	cluster.RunFor(time.Second)
+	requireNoSecrets(t, removed, directory)
+	isStranger := !access.IsFormerValidator(cluster.Workstations[0].Key.GetPublicKey())
+	if !access.IsFormerValidator(key) || access.IsFormerValidator(cluster.Validators[1].Key.GetPublicKey()) || !isStranger {
+		t.Error("expected only the removed key to be that of a former validator")
+	}
 }
 
 func TestRunningValidatorThatMissesItsRemovalDeletesItsSecrets(t *testing.T) {

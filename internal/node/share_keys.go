@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -113,6 +114,7 @@ func (ring *shareKeyRing) callShareKeyStore(call func() (completion func(), err 
 	ring.isBusy = true
 	ring.Host.Go(func() func() {
 		completion, err := call()
+		ring.Tasks.RecordResult(host.TaskShareKeyRotation, err)
 		if err != nil {
 			return func() {
 				ring.Logger.Error("cannot rotate the share key", "error", err, "retry_delay", shareKeyRetryDelay)

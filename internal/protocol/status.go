@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -83,6 +84,8 @@ type Status struct {
 	IsOptimizerStateMissing bool `json:"optimizer_state_missing,omitempty"`
 	// IsShareKeyMissing reports that the validator cannot decrypt the shares of Round, as after a restore.
 	IsShareKeyMissing bool `json:"share_key_missing,omitempty"`
+	// FailingTasks is only for the operator, because its errors name local paths.
+	FailingTasks []host.TaskFailure `json:"failing_tasks,omitempty" cbor:",omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.
 	Rounds []RoundStatistics `json:"rounds"`
 	// EgressBytes counts what this process has sent to other validators.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tavora.example/fedledger/internal/durable/descriptors"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"
@@ -84,8 +85,10 @@ type Acceptor struct {
 	shares          descriptors.Shares
 	memberClients   evictingPool
 
-	mutex    sync.Mutex
-	isClient func(identity.PublicKey) bool
+	mutex             sync.Mutex
+	isClient          func(identity.PublicKey) bool
+	formerKeys        FormerKeys
+	departureLimiters map[identity.PublicKey]*rate.Limiter
 	// handshakes is in order of arrival.
 	handshakes []*handshake
 	sources    map[netip.Prefix]*handshakeSource
@@ -102,6 +105,7 @@ type AcceptorConfig struct {
 	// ServeClient runs on the connection's goroutine. ctx ends when the connection must close.
 	ServeClient func(ctx context.Context, connection *Connection) error
 	Logger      *slog.Logger
+	Tasks       *host.TaskMonitor
 }
 
 type keyState struct {
@@ -120,6 +124,8 @@ func NewAcceptor(config AcceptorConfig) *Acceptor {
 		clients:  map[*ratelimit.Account][]*Connection{},
 		shares:   descriptors.GetShares(),
 		accounts: ratelimit.NewAccounts(),
+
+		departureLimiters: map[identity.PublicKey]*rate.Limiter{},
 	}
 	acceptor.memberClients.listHolders = acceptor.listMemberClients
 	acceptor.versionWarnings.Interval = time.Minute
@@ -210,7 +216,7 @@ func (acceptor *Acceptor) isKnown(key identity.PublicKey) bool {
 func (acceptor *Acceptor) verifyKey(key identity.PublicKey) error {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
-	if !acceptor.isKnown(key) {
+	if !acceptor.isKnown(key) && !acceptor.isFormerKey(key) {
 		return fmt.Errorf("key %v is not on the ledger", key)
 	}
 	return nil
@@ -242,6 +248,7 @@ func (acceptor *Acceptor) Serve(ctx context.Context, listener net.Listener) erro
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept connections: %w", err)
 		default: // For example, no file descriptor is left.
+			acceptor.config.Tasks.RecordResult(host.TaskAccept, err)
 			warnings.Do(func() { acceptor.config.Logger.Warn("cannot accept a connection", "cause", err) })
 			time.Sleep(acceptRetryDelay)
 		}

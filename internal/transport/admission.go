@@ -42,7 +42,11 @@ func (acceptor *Acceptor) upgrade(connection *Connection) (err error) {
 	if err == nil && connection.Limiter.Account.IsMember() {
 		upgraded.plaintext = recordReader{plaintext, limited}
 	}
-	return errors.Join(err, writeUpgradeResponse(plaintext, status, err))
+	writeErr := writeUpgradeResponse(plaintext, status, err)
+	if status == http.StatusGone {
+		err = fmt.Errorf("key %v is that of a former validator", connection.Key) // The proof is too long for a log.
+	}
+	return errors.Join(err, writeErr)
 }
 
 func writeUpgradeResponse(destination io.Writer, status int, reason error) error {
@@ -84,6 +88,9 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
+	if acceptor.isFormerKey(connection.Key) {
+		return http.StatusGone, acceptor.refuseFormerKey(connection.Key, connection.lane == wire.LaneConsensus)
+	}
 	if !acceptor.isAllowed(connection.Key, connection.lane) {
 		return http.StatusForbidden, fmt.Errorf("key %v may not use path %s", connection.Key, request.URL.Path)
 	}

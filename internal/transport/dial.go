@@ -70,6 +70,9 @@ func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io
 	if response.StatusCode == http.StatusSwitchingProtocols && isWritable && upgrader.socket.Load() != nil {
 		return body, nil
 	}
+	if response.StatusCode == http.StatusGone {
+		return nil, readDepartureError(response)
+	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
 	_ = response.Body.Close()
 	if mismatch := findVersionMismatch(response.Header); mismatch != nil {

@@ -172,6 +172,10 @@ func (link *link) reportReachability(err error) {
 	if link.mesh.config.HandleRejection != nil && errors.Is(err, errKeyRejectedByServer) {
 		link.mesh.config.HandleRejection(link.peer.key)
 	}
+	departure, isDeparture := errors.AsType[*departureError](err)
+	if isDeparture && len(departure.proof) > 0 && link.mesh.config.HandleDepartureProof != nil {
+		link.mesh.config.HandleDepartureProof(departure.proof)
+	}
 	if err == nil {
 		logger.Info("connected to peer", "address", *link.peer.address.Load())
 		for _, other := range link.peer.links[wire.LaneConsensus+1:] {

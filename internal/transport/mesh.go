@@ -72,7 +72,9 @@ type MeshConfig struct {
 	HandleVersion func(key identity.PublicKey, version int)
 	// HandleRejection, if not nil, reports each dial on that lane that the authenticated peer refuses for its key.
 	HandleRejection func(key identity.PublicKey)
-	Logger          *slog.Logger
+	// HandleDepartureProof, if not nil, gets the unverified proof with which such a refusal may come.
+	HandleDepartureProof func(proof []byte)
+	Logger               *slog.Logger
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
 	TimeoutFactor host.TimeoutFactor
 	Limits        pacing.Limits

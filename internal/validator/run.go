@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/host"
@@ -69,6 +70,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	// The lock is on the directory itself, so that 'encryption apply' finds it under any path.
+	unlockKeys, err := durable.LockDirectory(config.GetKeyDirectory(options.Directory), durable.SharedLock)
+	if err != nil {
+		return fmt.Errorf("lock the key directory, which 'fedledger encryption apply' may be changing: %w", err)
+	}
+	defer unlockKeys()
 	if nodeConfig.Logger = options.Logger; options.Logger == nil {
 		nodeConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel}))
 	}
@@ -149,14 +156,23 @@ func runNode(
 		self: nodeConfig.Key.GetPublicKey(), logger: logger,
 	}
 	loop.goroutines.Go(func() { shutdown.stopLoopAfter(ctx, loop) })
+	tasks := host.NewTaskMonitor(time.Now)
+	keyStore := monitoredKeyStore{keyfile.ShareKeyStore(config.GetKeyDirectory(options.Directory)), tasks}
+	keyStore.finishDeletions()
+	nodeConfig.Tasks, nodeConfig.ShareKeyStore = tasks, keyStore
 	var core node.Core // Only the loop uses it.
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	// Messages have their own spool, so that faulty members cannot use up the files for updates.
-	messageSpool := spool.New(dataDirectory, descriptors.GetShares().MessageFiles, logger)
+	messageSpool := spool.New(dataDirectory, descriptors.GetShares().MessageFiles, logger, tasks)
 	meshConfig := transport.MeshConfig{
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
 		IsDialOnly:   options.IsLightGateway,
 		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(custody.MinFreeDiskBytes) },
+	}
+	if !options.IsLightGateway {
+		meshConfig.HandleDepartureProof = func(proof []byte) {
+			loop.post(classClient, func() { core.(*node.Node).HandleDepartureProof(proof) })
+		}
 	}
 	meshConfig.HandleRejection = func(key identity.PublicKey) {
 		loop.post(classUrgent, func() { core.HandlePeerRejection(key) })
@@ -180,12 +196,13 @@ func runNode(
 			return openSession(core, key, reserve)
 		},
 		GetEgressBytes: mesh.GetEgressBytes,
+		Tasks:          tasks,
 		GetChunkCount:  mesh.GetChunkCount,
 		Timeouts:       server.GetDefaultTimeouts(),
 		TimeoutFactor:  settings.TimeoutFactor,
 	}
 	acceptor := transport.NewAcceptor(transport.AcceptorConfig{
-		Mesh: mesh, ServeClient: clients.ServeClient, Logger: logger,
+		Mesh: mesh, ServeClient: clients.ServeClient, Logger: logger, Tasks: tasks,
 	})
 
 	nodeConfig.Host, nodeConfig.Store = loop, disk
@@ -197,12 +214,13 @@ func runNode(
 		availableBytes, _, err := store.MeasureSpace(dataDirectory)
 		return availableBytes, err
 	}
-	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger)
+	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger, tasks)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
 	nodeConfig.SetAccess = func(access *node.Access) {
 		shutdown.recordAddress(access)
 		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
+		acceptor.SetFormerKeys(access)
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
 		heap.Reserve(heap.AddGarbage(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes)))
@@ -229,6 +247,7 @@ func runNode(
 		loop.runGuarded(func() { heap.ReleaseWhenIdle(loop.ctx) })
 		if full, hasLog := core.(*node.Node); hasLog {
 			scrubber := &scrubber{loop: loop, core: full, disk: disk, dataDirectory: dataDirectory, logger: logger}
+			scrubber.tasks = tasks
 			scrubber.openView = scrubber.openCurrentView
 			loop.runGuarded(func() { scrubber.scrubPeriodically(time.Duration(settings.ScrubInterval)) })
 		}
@@ -243,6 +262,7 @@ func runNode(
 				loop.post(classClient, func() {
 					inspection := core.Inspect()
 					inspection.Status.EgressBytes = mesh.GetEgressBytes()
+					inspection.Status.FailingTasks = tasks.ListFailures()
 					loop.runGuarded(func() { visit(inspection) })
 				})
 			},

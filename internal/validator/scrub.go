@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/validator/integrity"
@@ -33,6 +34,7 @@ type scrubber struct {
 	disk          *store.Disk
 	dataDirectory string
 	logger        *slog.Logger
+	tasks         *host.TaskMonitor
 	openView      func() (*store.View, error)
 	// checkedSegments holds the sorted starts of the segments that have been read since the latest scrub began.
 	checkedSegments []int64
@@ -50,6 +52,9 @@ func (scrubber *scrubber) scrubPeriodically(interval time.Duration) {
 			scrubber.disk.ReportCorruption(fmt.Errorf("%w: %w", store.ErrCorrupt, err))
 		case err != nil && ctx.Err() == nil:
 			scrubber.logger.Error("cannot scrub the data directory", "error", err)
+			scrubber.tasks.RecordResult(host.TaskScrub, err)
+		case err == nil:
+			scrubber.tasks.RecordResult(host.TaskScrub, nil)
 		}
 	}
 }

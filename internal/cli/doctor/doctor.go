@@ -77,6 +77,9 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	findings = append(findings, newSuccess("configuration", "%s, the keys and the genesis file of %q are valid",
 		configPath, nodeConfig.Genesis.Name))
 	findings = append(findings, CheckKernels())
+	if !founding.IsLightGateway(directory) {
+		findings = append(findings, checkKeyDirectory(config.GetKeyDirectory(directory))...)
+	}
 	findings = append(findings, checkData(ctx, dataDirectory, founding.IsLightGateway(directory))...)
 
 	findings = append(findings, checkHistory(directory))
@@ -98,6 +101,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	}
 	if local.status != nil {
 		findings = append(findings, checkDashboard(ctx, settings.DashboardAddress, nodeConfig.Key.GetPublicKey()))
+		findings = append(findings, checkTasks(local.status.FailingTasks)...)
 		findings = append(findings, checkResources(local.status)...)
 		findings = append(findings, checkPrivacy(local.status)...)
 		findings = append(findings, checkLinkRate(local.status, local.hospitals)...)

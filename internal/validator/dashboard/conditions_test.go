@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
@@ -45,6 +46,12 @@ var conditionTests = map[string]struct {
 		map[string]string{
 			"#readiness": "Ready", "#last-result": "Round 3 repeated", "#rounds tbody tr:nth-child(3)": "1 clipped",
 		},
+	},
+	"the share key cannot rotate": {
+		func(ledger *testLedger) {
+			ledger.status.FailingTasks = []host.TaskFailure{{Task: "share_key_rotation", Cause: markupName}}
+		},
+		map[string]string{"#readiness.warning": "Task failing", "#problem": "share key rotation: " + markupName},
 	},
 	"one validator is silent and one lags": {
 		func(ledger *testLedger) {

@@ -69,6 +69,7 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	sink.addLedgerMetrics(collector.Status)
 	sink.addResourceMetrics(collector.Status)
+	sink.addTaskMetrics(collector.Status.FailingTasks)
 	sink.addRoundMetrics(collector.Inspection)
 	sink.addLastRoundMetrics(trimIdleRounds(collector.Status.Rounds, collector.Results))
 	sink.addSeriesMetrics(collector.observation)

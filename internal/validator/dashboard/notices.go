@@ -35,6 +35,7 @@ var conditions = []struct {
 	{(*noticeList).addStandby, true},
 	{(*noticeList).addParticipation, true},
 	{(*noticeList).addDiskSpace, false},
+	{(*noticeList).addFailingTasks, false},
 	{(*noticeList).addMissingData, true},
 }
 

@@ -89,6 +89,9 @@ func (client *client) handleReply(exchange *exchange, response *protocol.Respons
 		// A status may share slices with live state, so it is encoded here.
 		completed, status := *response, *response.Status
 		completed.Status, status.EgressBytes = &status, client.server.GetEgressBytes()
+		if client.connection.IsOperator {
+			status.FailingTasks = client.server.Tasks.ListFailures()
+		}
 		result.header = wire.Encode(&completed)
 	}
 	select {

@@ -77,6 +77,8 @@ type Server struct {
 	// OpenSession is called on the loop.
 	OpenSession    func(key identity.PublicKey, reserve protocol.MemoryReserver) Session
 	GetEgressBytes func() uint64
+	// Tasks completes each status for the operator.
+	Tasks *host.TaskMonitor
 	// GetChunkCount, if not nil, is that of transport.Mesh.
 	GetChunkCount func() uint64
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.

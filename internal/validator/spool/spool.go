@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -22,6 +23,7 @@ import (
 type Spool struct {
 	directory string
 	logger    *slog.Logger
+	tasks     *host.TaskMonitor
 	warnings  rate.Sometimes
 	// writeSlots bounds the writes in progress. Each runs on a thread of its own, and hundreds of those would leave the
 	// event loop, its workers and the heartbeats almost no processor time (journal/update-spool.md).
@@ -31,9 +33,9 @@ type Spool struct {
 }
 
 // New returns a Spool on the file system of directory, which must exist.
-func New(directory string, maxFileCount int, logger *slog.Logger) *Spool {
+func New(directory string, maxFileCount int, logger *slog.Logger, tasks *host.TaskMonitor) *Spool {
 	return &Spool{
-		directory: directory, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
+		directory: directory, logger: logger, tasks: tasks, warnings: rate.Sometimes{Interval: time.Minute},
 		writeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		fileSlots:  make(chan struct{}, maxFileCount),
 	}
@@ -84,6 +86,7 @@ func (file *lazyFile) Write(content []byte) (count int, err error) {
 	defer func() {
 		<-file.spool.writeSlots
 		if err != nil && !errors.Is(err, os.ErrClosed) {
+			file.spool.tasks.RecordResult(host.TaskSpool, err)
 			file.spool.warnings.Do(func() { file.spool.logger.Warn("cannot spool an update", "cause", err) })
 		}
 	}()

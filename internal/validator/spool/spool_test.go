@@ -21,13 +21,13 @@ func newSpool(t *testing.T) *Spool {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = disk.Close() })
-	return New(directory, 1024, slog.New(slog.DiscardHandler))
+	return New(directory, 1024, slog.New(slog.DiscardHandler), nil)
 }
 
 func TestWriteWaitsWhileEachProcessorRunsOne(t *testing.T) {
 	directory := newSpool(t).directory
 	synctest.Test(t, func(t *testing.T) {
-		spool := New(directory, 1024, slog.New(slog.DiscardHandler))
+		spool := New(directory, 1024, slog.New(slog.DiscardHandler), nil)
 		for range runtime.GOMAXPROCS(0) {
 			spool.writeSlots <- struct{}{}
 		}
