@@ -506,6 +506,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A waiting change shortened the check-in](bug-waiting-change-shortened-check-in.md) | |
 | [A withdrawn model proposal blocked the next one](bug-withdrawn-proposal-blocks.md) | |
 | [One witness could raise a false `fork` with the keys of an ended epoch](bug-witness-forges-a-fork.md) | |
+| [A share key never rotated, while every check was green](bug-failing-tasks-were-invisible.md) | |
 | [The auditor panicked on a segment, and accepted what C2SP forbids](bug-c2sp-rules-and-segment-panic.md) | |
 | [A workstation discarded two read errors](bug-workstation-discards-read-errors.md) | |
 | [A zero-padded number in a flag was octal](bug-zero-padded-flags.md) | |

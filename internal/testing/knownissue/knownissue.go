@@ -1,4 +1,5 @@
-// Package knownissue runs the tests of the open bugs that README.md lists under "Known issues".
+// Package knownissue runs the tests of the open bugs that README.md lists under "Known issues", and of the limits
+// that docs/guarantees.md states under "Beyond the fault limit".
 package knownissue
 
 import "testing"

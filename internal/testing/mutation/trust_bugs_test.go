@@ -14,6 +14,10 @@ var trustBugs = []bug{{
 	original: "name.EnrollmentDigest == opening.GetEnrollmentDigest(client.hospital)", replacement: "true",
 	detectors: []string{"../workstation.TestGatewayCannotDenyTheCreditOfANameThatACertifiedKeyHasTaken"},
 }, {
+	name: "a proven departure deletes nothing", file: "node/departure.go",
+	original: "detector.state.Domain.Epoch < detector.provenEpoch || ", replacement: "",
+	detectors: []string{"node.TestValidatorWithOneRemainingPeerDeletesItsSecrets"},
+}, {
 	name: "any validator confirms the epoch", file: "../workstation/epoch_poll.go",
 	original: "gateway.Hospital == client.hospital && ", replacement: "",
 	detectors: []string{"../workstation.TestOwnValidatorThatCatchesUpReplacesThePollOnlyForItsConfirmedEpoch"},
