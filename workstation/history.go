@@ -60,7 +60,7 @@ func (client *Client) verifyHistory(ctx context.Context, round *Round) error {
 		var group sync.WaitGroup
 		for _, source := range client.selectHistorySources() {
 			group.Go(func() {
-				// The own gateway usually has the proof, and was not asked for it, as for a receipt that came meanwhile.
+				// The own gateway may not have been asked yet, as for a receipt that came during the request.
 				if source.Hospital != client.hospital {
 					select {
 					case <-time.After(timeout / 8):

@@ -188,7 +188,7 @@ func countPeersBehind(status *protocol.Status, progress submission.Progress) (co
 
 // recordRollback ends all current and later calls.
 func (client *Client) recordRollback(progress submission.Progress) {
-	client.recordConflict(&auditlog.Conflict{
+	_ = client.recordConflict(&auditlog.Conflict{
 		Reason: fmt.Sprintf("a quorum of validators continues from a shorter log than the certified one of round %d, "+
 			"which has %d entries", progress.Round, progress.LogSize),
 		OwnCheckpoint: progress.Checkpoint, OwnEpochs: client.trust.ListEpochProofs(),

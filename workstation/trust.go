@@ -48,7 +48,7 @@ func loadTrust(config Config) (*submission.Trust, error) {
 	return trust, nil
 }
 
-// RestoreCredit gives the client a receipt that an earlier process has stored, with which GetReceipt recognizes those of
+// RestoreCredit gives the client a receipt from an earlier process, with which GetReceipt recognizes those of
 // earlier keys of its name. The error reports a receipt that is invalid or another key's.
 func (client *Client) RestoreCredit(receipt *Receipt) error {
 	proof := auditlog.Proof{Entry: receipt.Entry, Text: receipt.Proof}

@@ -36,7 +36,7 @@ var (
 
 // The tasks of an agent.
 var (
-	TaskHistoryCheck = Task{Name: "history_check", Fix: "Have the gateway's operator run 'fedledger doctor', and check " +
+	TaskHistoryCheck = Task{Name: "history_check", Fix: "Run 'fedledger doctor' at the gateway, and check " +
 		"the receipts against a copy of the log with 'fedledger audit receipt'."}
 	TaskRecordArchive = Task{Name: "record_archive", Fix: "Check the disk and the permissions of rounds/."}
 

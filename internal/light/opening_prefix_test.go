@@ -27,7 +27,8 @@ func TestFaultySourceCannotWithholdThePrefixOfAnOpening(t *testing.T) {
 				falsify(response)
 			}
 		})
-		request := protocol.Request{Operation: protocol.GetOpening, Round: 2, KnownSizes: []int64{pinned.Size, pinned.Size + 1}}
+		request := protocol.Request{Operation: protocol.GetOpening, Round: 2}
+		request.KnownSizes = []int64{pinned.Size, pinned.Size + 1}
 		response := fixture.member.Call(key, request)
 		head, err := auditlog.ParseHead(response.Proof.GetCheckpoint())
 		fixture.RequireNoError(err)

@@ -173,7 +173,8 @@ func TestValidatorWithOneRemainingPeerDeletesItsSecrets(t *testing.T) {
 	cluster.RunFor(time.Second)
 	requireNoSecrets(t, removed, directory)
 	isStranger := !access.IsFormerValidator(cluster.Workstations[0].Key.GetPublicKey())
-	if !access.IsFormerValidator(key) || access.IsFormerValidator(cluster.Validators[1].Key.GetPublicKey()) || !isStranger {
+	if !access.IsFormerValidator(key) ||
+		access.IsFormerValidator(cluster.Validators[1].Key.GetPublicKey()) || !isStranger {
 		t.Error("expected only the removed key to be that of a former validator")
 	}
 }

@@ -31,7 +31,8 @@ func TestFormerKeyGetsOnlyTheProofOfItsDepartureOnceAMinute(t *testing.T) {
 		}
 		time.Sleep(departureProofInterval * 3 / 2)
 		if len(proofs[0]) != 2 || len(proofs[1]) != 0 || string(<-proofs[0]) != "proof" {
-			t.Errorf("the former key and a stranger get %d and %d proofs, expected 2 and 0", len(proofs[0]), len(proofs[1]))
+			t.Errorf("the former key and a stranger get %d and %d proofs, expected 2 and 0",
+				len(proofs[0]), len(proofs[1]))
 		}
 		if len(former.connected) > 0 || len(former.rejections) == 0 {
 			t.Error("the former key has connected or seen no rejection")

@@ -32,7 +32,8 @@ func TestFailingShareKeyRotationShowsEverywhere(t *testing.T) {
 			t.Fatalf("the metrics lack %s", metric)
 		}
 	}
-	if state := consortium.waitForStatusCode(t, 0, "/api/state", http.StatusOK); !strings.Contains(state, "Task failing") {
+	state := consortium.waitForStatusCode(t, 0, "/api/state", http.StatusOK)
+	if !strings.Contains(state, "Task failing") {
 		t.Errorf("the dashboard has no notice: %s", state)
 	}
 }
@@ -41,7 +42,8 @@ func TestFailingShareKeyRotationShowsEverywhere(t *testing.T) {
 func TestRunningValidatorLocksItsKeyDirectory(t *testing.T) {
 	t.Parallel()
 	consortium := foundTestConsortium(t, nil)
-	keyDirectory, target := filepath.Join(consortium.GetValidatorDirectory(0), "keys"), filepath.Join(t.TempDir(), "keys")
+	keyDirectory := filepath.Join(consortium.GetValidatorDirectory(0), "keys")
+	target := filepath.Join(t.TempDir(), "keys")
 	requireSuccess(t, errors.Join(os.Rename(keyDirectory, target), os.Symlink(target, keyDirectory)))
 	consortium.startValidators(t)
 	if _, err := durable.LockDirectory(target, durable.ExclusiveLock); !errors.Is(err, durable.ErrLocked) {

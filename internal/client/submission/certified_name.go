@@ -1,7 +1,7 @@
 package submission
 
 // CertifiedName is the name under which the ledger has enrolled a client's key. Only a receipt or the genesis file
-// certifies it, and it is known to hold for as long as the openings state the same digest of the hospital's enrollments.
+// certifies it, and it is known to hold while the openings state the same digest of the hospital's enrollments.
 type CertifiedName struct {
 	Name             string `json:"name"`
 	EnrollmentDigest uint64 `json:"enrollment_digest"`

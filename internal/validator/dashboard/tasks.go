@@ -7,7 +7,8 @@ const TaskMetricHelp = "1 if the latest run of the background task has failed."
 
 func (notices *noticeList) addFailingTasks(observed *observation) {
 	for _, failure := range observed.Status.FailingTasks {
-		notices.addNotice(severityWarning, "Task failing", "%s: %s. %s", failure.FormatTitle(), failure.Cause, failure.Fix)
+		notices.addNotice(severityWarning, "Task failing", "%s: %s. %s",
+			failure.FormatTitle(), failure.Cause, failure.Fix)
 	}
 }
 
