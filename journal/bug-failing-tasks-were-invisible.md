@@ -15,4 +15,4 @@
 | A hard link kept a key in plaintext after `encryption apply`, or after its deletion | `apply` refuses such a key. A deletion empties the file | `keyfile.TestEncryptionRefusesAKeyWithAHardLink`, `TestDeletionErasesAKeyUnderItsHardLinks` |
 | A crash after the removal of a linked key left its target, which nothing named any more | The key is renamed first, and the next start finishes the deletion | `keyfile.TestInterruptedDeletionOfALinkedKeyIsFinished` |
 | Given the target of a linked `keys/`, `apply` did not notice the running validator | Both lock the key directory itself | `validator.TestRunningValidatorLocksItsKeyDirectory` |
-| A check of a missed round that timed out in an outage delayed the next by 100 times 20 s | Only the proof is timed. After a timeout the delay starts at 1 minute and doubles | `agent.TestTimedOutCheckIsRepeatedWithABackoff` |
+| A check of a missed round that timed out in an outage delayed the next by 100 times 20 s | The delay has a limit that starts at 1 minute and doubles. Timing only the proof missed the latency of a slow link | `agent.TestTimedOutCheckIsRepeatedWithABackoff` |

@@ -98,13 +98,13 @@ func (agent *agent) completeBacklog(ctx context.Context) error {
 		// An operator may delete old records.
 		isComplete := errors.Is(err, fs.ErrNotExist) || err == nil && record.Result != nil
 		if err == nil && !isComplete {
-			isMissed := record.IsMissed
+			isMissed, startedAt := record.IsMissed, time.Now()
 			if isMissed && !agent.missed.isCheckDue() {
 				continue
 			}
 			isComplete, err = agent.completeRecord(ctx, record, backlogTimeout)
 			if isMissed {
-				agent.missed.delayNextCheck(record.Result, record.proofDuration, isComplete)
+				agent.missed.delayNextCheck(record.Result, time.Since(startedAt))
 				agent.backlog.deferRound(round)
 			}
 		}
@@ -150,9 +150,7 @@ func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err erro
 	if err != nil || record.Outcome != workstation.OutcomeUnknown {
 		return err
 	}
-	startedAt := time.Now()
 	receipt, err := agent.client.GetReceipt(ctx, record.Round)
-	record.proofDuration = time.Since(startedAt)
 	record.Outcome = workstation.GetOutcome(err)
 	switch record.Outcome {
 	case workstation.OutcomeUnknown:

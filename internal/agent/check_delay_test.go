@@ -75,11 +75,12 @@ func TestFailedCheckDelaysAllChecksAndIsRetried(t *testing.T) {
 		for index := range hospitalCount {
 			cluster.stopValidators[index]()
 		}
-		time.Sleep(2000 * time.Second)
+		time.Sleep(1900 * time.Second)
 		content, err := os.ReadFile(cluster.getLogPath(0))
 		requireNoError(t, err)
-		if failureCount := strings.Count(string(content), "the record is incomplete"); failureCount != 1 {
-			t.Fatalf("%d checks have failed, expected 1", failureCount)
+		// They take 20 s each, and are 1, 2, 4, 8 and 16 minutes apart.
+		if failureCount := strings.Count(string(content), "the record is incomplete"); failureCount != 5 {
+			t.Fatalf("%d checks have failed, expected 5", failureCount)
 		}
 		for index := range hospitalCount {
 			cluster.startValidator(index)
@@ -108,7 +109,7 @@ func TestLastRoundIsCheckedBeforeTheAgentExits(t *testing.T) {
 
 func TestSuspensionDuringACheckCountsAsATimeout(t *testing.T) {
 	var missed missedRounds
-	missed.delayNextCheck(nil, time.Hour, true)
+	missed.delayNextCheck(nil, time.Hour)
 	if delay, maxDelay := time.Until(missed.nextCheckAt), checkDurationFactor*backlogTimeout; delay > maxDelay {
 		t.Errorf("delay is %v, expected at most %v", delay, maxDelay)
 	}

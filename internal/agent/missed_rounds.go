@@ -24,15 +24,14 @@ const (
 	// checkDurationFactor times the duration of a check is the least delay after it. A check takes longer on a busy
 	// link, so the checks of 40 workstations use about a third of what current rounds leave of a slow one.
 	checkDurationFactor = 100
+	// firstDelayLimit bounds that delay, and doubles for as long as it applies. One slow or timed-out check is more
+	// often an outage than a slow link.
+	firstDelayLimit = time.Minute
 	// checkLatency is the part of that duration that counts as round trips, which use no capacity.
 	checkLatency = 100 * time.Millisecond
 	// Nothing is known about the link before the first check, so its delay is spread over a longer period.
 	firstCheckWindowPerContribution = 2 * time.Second
 	maxFirstCheckWindow             = 20 * time.Minute
-	// firstRetryDelay follows a check that has timed out, and doubles with each further one. A single timeout is more
-	// often an outage than a slow link.
-	firstRetryDelay = time.Minute
-	maxCheckDelay   = checkDurationFactor * (backlogTimeout - checkLatency)
 	// maxBacklogSizeForCheck is the size of the backlog from which no missed round is added to it.
 	maxBacklogSizeForCheck = 8
 )
@@ -49,8 +48,8 @@ type missedRounds struct {
 	intervals []RoundInterval
 	// nextCheckAt is zero until a round has ended.
 	nextCheckAt time.Time
-	// retryDelay is 0 unless the last proof has timed out.
-	retryDelay time.Duration
+	// limitedCount counts the consecutive checks whose delay was limited.
+	limitedCount int
 }
 
 // findGap returns the interval between two consecutive records, if any. previousRound is 0 before the first record.
@@ -107,21 +106,17 @@ func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals
 	missed.intervals = append(missed.intervals, intervals...)
 }
 
-// delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it. proofDuration
-// excludes the wait for that, so it includes no outage before the check.
-func (missed *missedRounds) delayNextCheck(result *workstation.Result, proofDuration time.Duration, isComplete bool) {
+// delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it.
+func (missed *missedRounds) delayNextCheck(result *workstation.Result, checkDuration time.Duration) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
 	// Only a suspended process exceeds backlogTimeout.
-	delay := checkDurationFactor * (min(proofDuration, backlogTimeout) - checkLatency)
-	switch {
-	case isComplete:
-		missed.retryDelay = 0
-	case result == nil:
-		delay = refusalRetryDelay
-	default:
-		missed.retryDelay = min(max(firstRetryDelay, 2*missed.retryDelay), maxCheckDelay)
-		delay = min(delay, missed.retryDelay)
+	delay := checkDurationFactor * (min(checkDuration, backlogTimeout) - checkLatency)
+	if limit := firstDelayLimit << missed.limitedCount; delay > limit {
+		delay = limit
+		missed.limitedCount++
+	} else if delay <= firstDelayLimit {
+		missed.limitedCount = 0
 	}
 	missed.nextCheckAt = time.Now().Add(max(delay, computeCheckDelay(result)))
 }

@@ -54,8 +54,6 @@ type Record struct {
 
 	// isDamaged marks the stand-in for a record that is not intact.
 	isDamaged bool
-	// proofDuration is the time for which resolveRecord has waited for the outcome.
-	proofDuration time.Duration
 	// epochsError is the failed read of the file of unreadEpochsDigest. Receipt then lacks its epoch proofs.
 	epochsError        error
 	unreadEpochsDigest wire.Digest

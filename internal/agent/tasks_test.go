@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/workstation"
 )
 
 func TestTaskFileFollowsTheLatestProcess(t *testing.T) {
@@ -35,19 +34,20 @@ func TestTaskFileFollowsTheLatestProcess(t *testing.T) {
 func TestTimedOutCheckIsRepeatedWithABackoff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		missed := missedRounds{intervals: []RoundInterval{{1, 9}}}
-		requireDelay := func(result *workstation.Result, duration time.Duration, isComplete bool, expected time.Duration) {
+		requireDelay := func(checkDuration, expected time.Duration) {
 			t.Helper()
-			missed.delayNextCheck(result, duration, isComplete)
+			missed.delayNextCheck(nil, checkDuration)
 			if actual := missed.getCheckDelay(); actual != expected {
 				t.Errorf("the delay is %v, expected %v", actual, expected)
 			}
 		}
-		requireDelay(nil, 0, false, refusalRetryDelay)
-		for _, minutes := range []time.Duration{1, 2, 4, 8, 16, 32} {
-			requireDelay(&workstation.Result{}, backlogTimeout, false, minutes*time.Minute)
+		for doublingCount := range 6 {
+			requireDelay(backlogTimeout, time.Minute<<doublingCount)
 		}
-		requireDelay(&workstation.Result{}, backlogTimeout, false, maxCheckDelay)
-		requireDelay(&workstation.Result{}, checkLatency+time.Second, true, checkDurationFactor*time.Second)
-		requireDelay(&workstation.Result{}, backlogTimeout, false, time.Minute)
+		for range 100 {
+			requireDelay(backlogTimeout, checkDurationFactor*(backlogTimeout-checkLatency))
+		}
+		requireDelay(checkLatency, minCheckDelay)
+		requireDelay(backlogTimeout-time.Second, time.Minute)
 	})
 }
