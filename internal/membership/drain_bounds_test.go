@@ -24,7 +24,8 @@ func TestDrainBounds(t *testing.T) {
 		"validators on 30 Mbit/s": {100e6, 1, 30, 1000, 1094 * time.Second},
 	} {
 		hospitals := slices.Repeat([]membership.Hospital{{Quota: 40, LinkMbitPerSecond: test.validatorMbit}}, 60)
-		hospitals = append(hospitals, membership.Hospital{Quota: 40, LinkMbitPerSecond: test.memberMbit, IsMember: true})
+		member := membership.Hospital{Quota: 40, LinkMbitPerSecond: test.memberMbit, IsMember: true}
+		hospitals = append(hospitals, member)
 		settings := membership.GetDefaultSettings(membership.PrivacyExact)
 		settings.MaskLayerCount = test.maskLayerCount
 		bounds := membership.NewDrainBounds(hospitals, &settings, test.parameterCount)

@@ -55,7 +55,8 @@ func checkRepeatedUpload(
 		if output.Refusal != nil {
 			return output.Refusal
 		}
-		if len(output.Attempts) == 1 && output.Attempts[0].IsRepeatedUpload() && isReady(output.Attempts[0].Gateway, now) {
+		if len(output.Attempts) == 1 && output.Attempts[0].IsRepeatedUpload() &&
+			isReady(output.Attempts[0].Gateway, now) {
 			return nil
 		}
 		for _, gateway := range output.Probes {

@@ -58,6 +58,7 @@ func (timer *Timer) updateHolds(own peers.Status) {
 	mayServeRemote := timer.updateRemoteUploads()
 	silenceTimeout := max(time.Duration(state.Study.Settings.GracePeriod), timer.peers.ScaleTimeout(minSilenceTimeout))
 	servedSince := timer.createdAt.Add(-timer.peers.GetContactTimeout())
+	isCheckIn := timer.phase == protocol.PhaseCheckIn
 	timer.holds = timer.holds[:0]
 	for _, key := range state.ListGatewayKeys() {
 		gateway, _ := state.FindGateway(key)
@@ -73,8 +74,8 @@ func (timer *Timer) updateHolds(own peers.Status) {
 			mayServeRemote:         mayServeRemote && !state.Committee.IsLightGateway(gateway),
 			isDrained:              status.IsDrained(state.Domain.Round, timer.phase),
 			isBusy:                 status.IsBusyIn(state.Domain.Round, timer.phase) && isConnected,
-			hasWaitingWorkstations: timer.phase == protocol.PhaseCheckIn && status.HasWaitingWorkstations && isConnected,
-			mayHaveLostUploads:     timer.phase == protocol.PhaseSubmit && servedAt.After(servedSince),
+			hasWaitingWorkstations: isCheckIn && status.HasWaitingWorkstations && isConnected,
+			mayHaveLostUploads:     !isCheckIn && servedAt.After(servedSince),
 			silence:                silence,
 			waited:                 timer.getUsedGrace(now),
 			silenceTimeout:         silenceTimeout,

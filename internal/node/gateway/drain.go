@@ -114,7 +114,7 @@ func (list *memberList) findLateUploadRefusal(workstation uint32, isRepeated boo
 		return list.refuseAsLate()
 	case list.hasLateUpload[workstation]:
 		// Another gateway may still take it, so this refusal must not be final.
-		return refuseAsUnavailable("workstation %d has already repeated its upload here after the deadline", workstation)
+		return refuseAsUnavailable("workstation %d has already uploaded here after the deadline", workstation)
 	}
 	return nil
 }

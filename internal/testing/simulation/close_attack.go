@@ -86,8 +86,9 @@ func (attacker *closeAttacker) announceWork(status *peers.Status) wire.Message {
 		attacker.enableBehaviors()
 	}
 	if status.Phase == protocol.PhaseSubmit {
-		members := &attacker.validator.world.genesis.Membership
-		bounds := membership.NewDrainBounds(members.Hospitals, &members.Settings, attacker.validator.world.getUpdateLength())
+		world := attacker.validator.world
+		members := &world.genesis.Membership
+		bounds := membership.NewDrainBounds(members.Hospitals, &members.Settings, world.getUpdateLength())
 		bound := bounds.GetUploadBound(&members.Hospitals[attacker.validator.index])
 		attacker.acknowledgeAt = attacker.Now().Add(status.Remaining + bound - lateCertificateLead)
 	}

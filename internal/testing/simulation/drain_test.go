@@ -84,7 +84,8 @@ func checkFailureAroundDeadline(t *testing.T, parameterCount int, fault simulati
 		if actual := counts["receipts"]; actual != workstationsPerRound {
 			t.Errorf("hasStandby=%t: %d receipts, expected %d", hasStandby, actual, workstationsPerRound)
 		}
-		if fault.Delay < slowLinkSubmitTimeout+5*time.Second && fault.Duration > time.Minute && counts[failoverCount] == 0 {
+		if fault.Delay < slowLinkSubmitTimeout+5*time.Second && fault.Duration > time.Minute &&
+			counts[failoverCount] == 0 {
 			t.Errorf("hasStandby=%t: the fault causes no failover", hasStandby)
 		}
 	}

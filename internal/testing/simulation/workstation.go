@@ -138,7 +138,7 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	if response.Refusal == nil && current.maskUpdate(actor, response) {
 		actor.sleep(drawDuration(actor.random, time.Millisecond, maxTrainingTime))
 		if leads := current.home.hospital.UploadLeads; len(leads) > 0 {
-			actor.sleep(max(0, current.uploadEnd-leads[int(current.id)%len(leads)]-actor.Elapsed))
+			actor.sleep(max(0, current.uploadEnd-leads[current.id%len(leads)]-actor.Elapsed))
 		}
 		if current.home.hospital.DelaysClose {
 			current.startLateChain(actor)

@@ -12,11 +12,13 @@ import (
 )
 
 func TestPeerGetsItsPartOfAFastLink(t *testing.T) {
-	for bytesPerSecond, expected := range map[int64]time.Duration{0: 15625 * time.Microsecond, 280e6: 280 * time.Millisecond} {
+	for bytesPerSecond, expected := range map[int64]time.Duration{
+		0: 15625 * time.Microsecond, 280e6: 280 * time.Millisecond,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			work := NewWork(ComputeShare(4, 0).WithMinRate(bytesPerSecond))
 			if _, actual := measureFlood([]*Work{work}, time.Second); (actual - expected).Abs() > 2*time.Millisecond {
-				t.Errorf("bytesPerSecond=%d: the peer gets %v in a second, expected %v", bytesPerSecond, actual, expected)
+				t.Errorf("bytesPerSecond=%d: the peer gets %v, expected %v", bytesPerSecond, actual, expected)
 			}
 		})
 	}
