@@ -37,7 +37,7 @@ def test_study_example(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     exported_accuracy = json.loads(output.splitlines()[-1])["accuracy"]
     assert exported_accuracy > 0.8
     # The workstations evaluate on their own scans.
-    assert exported_accuracy == pytest.approx(float(best_accuracy), abs=0.08)
+    assert exported_accuracy == pytest.approx(float(best_accuracy), abs=0.02)
     for name in ("north", "east", "south", "west"):
         learning_rates = re.findall(r"learning_rate=(\S+)", (directory / f"{name}-trainer.log").read_text())
         assert list(dict.fromkeys(learning_rates)) == ["0.002", "0.0005"]
