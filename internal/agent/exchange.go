@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -32,7 +33,15 @@ func (directory Directory) prepareExchange() error {
 			return err
 		}
 	}
-	return directory.removeExchangeFiles()
+	// Stale files go first, because they may have filled the volume.
+	if err := directory.removeExchangeFiles(); err != nil {
+		return err
+	}
+	probePath, err := os.MkdirTemp(path, "run-")
+	if err != nil {
+		return fmt.Errorf("the agent's user needs write access to %s: %w", path, err)
+	}
+	return os.Remove(probePath)
 }
 
 func (directory Directory) removeExchangeFiles() error {
