@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -55,6 +56,9 @@ func newGovernanceShowCommand() *cobra.Command {
 		}
 		if *modelPath != "" {
 			file, err := client.GetProposedModel(ctx, id)
+			if err == nil {
+				file, err = model.ExportFile(file)
+			}
 			if err == nil {
 				err = writeOutputFile(command, *modelPath, file)
 			}

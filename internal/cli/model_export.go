@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -105,6 +106,9 @@ func newModelExportCommand() *cobra.Command {
 			return nil, err
 		}
 		file, err := source.GetModel(ctx, digest)
+		if err == nil {
+			file, err = model.ExportFile(file)
+		}
 		if err != nil {
 			return nil, err
 		}

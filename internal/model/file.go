@@ -16,6 +16,8 @@ const (
 	OrderKey = "fedledger.order"
 	// TiedKey holds a JSON object from each tied tensor's name to the name of the tensor whose values it shares.
 	TiedKey = "fedledger.tied"
+	// DigestKey holds the model digest in an exported file that is not the canonical one.
+	DigestKey = "fedledger.digest"
 )
 
 // newLayout returns the layout of the canonical file. An omitted tensor has the offset of its source.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // isStored reports whether the canonical file holds the data of spec under its own name.
@@ -69,4 +70,30 @@ func (manifest *Manifest) ExpandTies(file []byte) ([]byte, error) {
 		copy(tensors[index], source)
 	}
 	return expandedFile, nil
+}
+
+// ExportFile is ExpandTies for a canonical file that users save and may load strictly. With the copies it adds
+// DigestKey. The result is then not canonical, so InferManifest omits the copies again and the model keeps its digest.
+func ExportFile(file []byte) ([]byte, error) {
+	parsed, err := safetensors.Parse(file)
+	if err != nil {
+		return nil, err
+	}
+	specs, err := readStructure(parsed)
+	if err != nil {
+		return nil, err
+	}
+	isTooLarge := (&Manifest{Tensors: specs}).checkElementCount() != nil
+	if isTooLarge || len(specs) == len(parsed.Tensors) {
+		return file, nil
+	}
+	sources := parsed.IndexByName()
+	exported := &safetensors.File{Metadata: parsed.Metadata}
+	exported.Metadata[DigestKey] = wire.HashBytes(file).String()
+	for _, spec := range specs {
+		tensor := *sources[spec.getSourceName()]
+		tensor.Name = spec.Name
+		exported.Tensors = append(exported.Tensors, tensor)
+	}
+	return safetensors.Encode(exported)
 }

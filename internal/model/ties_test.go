@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -56,4 +57,20 @@ func TestSizeLimitCountsTiedValuesOnce(t *testing.T) {
 	}
 	manifest.Tensors = append(manifest.Tensors, alias)
 	checkError(t, manifest.Validate(), "duplicate name")
+}
+
+func TestExportHasEveryTensorAndKeepsTheDigest(t *testing.T) {
+	manifest, global := inferModel(buildTiedFile(1))
+	exported := requireValue(ExportFile(global))
+	format4 := requireValue(manifest.ExpandTies(global))
+	actual, expected := requireValue(safetensors.Parse(exported)), requireValue(safetensors.Parse(format4))
+	if !reflect.DeepEqual(actual.IndexByName(), expected.IndexByName()) {
+		t.Errorf("the export is %q, expected the tensors of %q", exported, format4)
+	}
+	if _, canonical := inferModel(exported); !bytes.Equal(canonical, global) {
+		t.Errorf("the export's canonical form is %q, expected %q", canonical, global)
+	}
+	if !bytes.Equal(requireValue(ExportFile(format4)), format4) {
+		t.Error("the export of a canonical file with every tensor differs from it")
+	}
 }

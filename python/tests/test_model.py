@@ -112,7 +112,14 @@ def test_bfloat16_scalar_is_converted_in_both_directions() -> None:
     assert convert_trained_tensors({"scale": np.float32(2.5)}, model)["scale"].array.tolist() == 0x4020
 
 
-def test_tied_values_are_written_once(tmp_path: Path) -> None:
+def test_saved_model_has_every_tied_tensor_for_strict_loaders(tmp_path: Path) -> None:
+    weight = np.arange(3, dtype=np.float32)
+    fedledger.save_model({"a": weight, "b": weight}, tmp_path / "model")
+    assert sorted(safetensors.safe_open(tmp_path / "model", "numpy").keys()) == ["a", "b"]
+
+
+def test_tied_values_are_written_once(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("fedledger._model._MAX_ELEMENT_COUNT", 29_999)
     weight = np.zeros(10_000, np.float32)
     fedledger.save_model({"a": weight, "b": weight, "c": weight}, tmp_path / "model")
     task = create_task(tmp_path / "model", tmp_path / "trained")

@@ -14,6 +14,7 @@ import (
 
 	"tavora.example/fedledger/internal/agent"
 	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/workstation"
@@ -156,8 +157,11 @@ func waitForAgents(
 // saveModel writes the verified global model of round to path.
 func saveModel(ctx context.Context, layout localcluster.Layout, round uint64, path string) error {
 	file, err := agent.FetchModel(ctx, agent.Directory(layout.GetWorkstationDirectory(0)), round)
+	if err == nil {
+		file, err = model.ExportFile(file)
+	}
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, file, 0o644)
+	return durable.WriteOutputFile(path, file)
 }

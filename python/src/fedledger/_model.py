@@ -12,6 +12,7 @@ import numpy as np
 from fedledger._format import (
     NUMPY_DTYPES,
     ORDER_KEY,
+    TIED_KEY,
     TORCH_DTYPES,
     Array,
     StoredTensor,
@@ -32,6 +33,7 @@ _HALF_FORMATS = {"F16": (11, -24), "BF16": (8, -133)}
 _ROUNDING_CHUNK_LENGTH = 2**16
 # With a Python integer, NumPy 1 would promote a scalar to int64.
 _BF16_SHIFT = np.uint32(16)
+_MAX_ELEMENT_COUNT = 200_000_000
 _DTYPES_BY_NAME = {name: dtype for dtype, name in TORCH_DTYPES.items()}
 
 
@@ -41,15 +43,19 @@ def save_model(tensors: Tensors, path: str | os.PathLike[str]) -> None:
     named = {name: _materialize_tensor(name, value) for name, value in named.items()}
     stored = {name: _store_tensor(name, value) for name, value in named.items()}
     sources: dict[object, str] = {}
+    ties = {}
     for name, value in named.items():
         dtype, array, _ = stored[name]
         # The array of a tensor on a GPU is a copy, so the tensor's own address and strides count.
         location = (value.device, value.data_ptr(), value.stride()) if _is_torch_tensor(value) else array.ctypes.data
         source = sources.setdefault((location, dtype, array.shape, array.strides), name)
         if source != name and array.size > 0:
-            stored[name] = stored[name]._replace(tied_to=source)
+            ties[name] = source
+    # Strict loaders need every name, so only a model that exceeds the limit with its copies omits them.
+    if sum(tensor.array.size for tensor in stored.values()) > _MAX_ELEMENT_COUNT:
+        stored = {name: tensor._replace(tied_to=ties.get(name)) for name, tensor in stored.items()}
     with Path(path).open("wb") as file:
-        file.writelines(encode_file(stored, {ORDER_KEY: json.dumps(list(stored))}))
+        file.writelines(encode_file(stored, {ORDER_KEY: json.dumps(list(stored)), TIED_KEY: json.dumps(ties)}))
 
 
 def load_arrays(path: str | os.PathLike[str]) -> dict[str, Array]:
