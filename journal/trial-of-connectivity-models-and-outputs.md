@@ -20,3 +20,28 @@ Largest groups now join first. The order is irrelevant to the proof. `TestSplitH
 
 **Real processes,** before the fix, three rounds each, all published and passed the independent check of the output: 7 hospitals of 1 to 150 workstations with 18% dropouts and a killed validator;
 two mask layers with 30% dropouts and `investigation_interval=1`; 4 validators and 80 members with 30% dropouts.
+
+## Tied models and the exchange directory
+
+A tied PyTorch network was trained on four validators through a proposal, a rollback, exports, and a backup and restore. One trainer used the Python package of protocol 4,
+and two agents ran as another user on root's volumes. Every round was credited, and the exports after the rollback and the restore were identical.
+
+| Bug | Fix |
+|---|---|
+| Exports and `save_model` omitted tied tensors, so `load_state_dict(load_file(...))`, as in the study example, failed | They have every tensor up to the size limit. Storage and transfers keep one |
+| The manual said that `safetensors.torch.load_model` reads both forms. It refuses the one with every tensor | The sentence is deleted |
+| With a command and an unwritable `exchange/`, the agent started and failed in each round | It refuses to start |
+
+An export with every tensor cannot also hash to the digest. In the canonical form of format 4 it would also get another digest when proposed, which would break the recovery of a lost model.
+The key `fedledger.digest` makes it non-canonical, so `inspect` and `propose` give the ledger's digest. Storing every tensor up to the limit would break nothing, but keeps the copies in each download.
+
+## Values and outputs
+
+| Bug | Fix |
+|---|---|
+| A key that is no curve point, as about half of all mistyped keys without a checksum are, was signed into the ledger | `ParsePublicKey` refuses it |
+| Another validator's address passed in another spelling, such as `[::ffff:10.0.0.1]:7400` | IP addresses are compared by value |
+| `genesis export /dev/stdout` into a pipe read that pipe and hung. An empty file, as from `mktemp`, was refused | Only a regular file with content is compared |
+
+No fault showed in 13 commands that write, with refused `chmod`, `chown`, `flock` and links, or in 87 re-saved forms of `config.toml` and a workstation list.
+Extreme settings within their ranges, such as timeouts of 100 ms, are still accepted, because tests use them and a quorum must approve them.

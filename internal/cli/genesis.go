@@ -13,7 +13,6 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
@@ -85,7 +84,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 				return nil, err
 			}
 		}
-		return writeGenesis(*outputPath, draft)
+		return writeGenesis(command, *outputPath, draft)
 	})
 }
 
@@ -118,22 +117,25 @@ func parseAssignments(assignments []string) (map[string]string, error) {
 }
 
 // replaceGenesis is writeGenesis that overwrites only a genesis file of the same ledger.
-func replaceGenesis(path string, genesis *membership.Genesis) (*report, error) {
-	existing, err := founding.LoadDraft(path)
-	if !os.IsNotExist(err) && (err != nil || existing.ComputeLedgerID() != genesis.ComputeLedgerID()) {
-		return nil, fmt.Errorf("%s exists and is not this ledger's genesis file; choose another path", path)
+func replaceGenesis(command *cobra.Command, path string, genesis *membership.Genesis) (*report, error) {
+	// An empty file, a device or a pipe holds nothing to lose, and reading a pipe would block.
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		existing, err := founding.LoadDraft(path)
+		if err != nil || existing.ComputeLedgerID() != genesis.ComputeLedgerID() {
+			return nil, fmt.Errorf("%s exists and is not this ledger's genesis file; choose another path", path)
+		}
 	}
-	return writeGenesis(path, genesis)
+	return writeGenesis(command, path, genesis)
 }
 
-func writeGenesis(path string, genesis *membership.Genesis) (*report, error) {
+func writeGenesis(command *cobra.Command, path string, genesis *membership.Genesis) (*report, error) {
 	fingerprint, err := founding.ComputeFingerprint(genesis)
 	if err != nil {
 		return nil, err
 	}
 	content, err := genesis.Format()
 	if err == nil {
-		err = durable.WriteOutputFile(path, content)
+		err = writeOutputFile(command, path, content)
 	}
 	if err != nil {
 		return nil, err
@@ -211,6 +213,6 @@ The fingerprint changes with the validators, and is the same at every hospital. 
 		if err != nil {
 			return nil, err
 		}
-		return replaceGenesis(arguments[0], genesis)
+		return replaceGenesis(command, arguments[0], genesis)
 	})
 }

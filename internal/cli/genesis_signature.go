@@ -93,7 +93,7 @@ func newGenesisCombineCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return replaceGenesis(*outputPath, genesis)
+		return replaceGenesis(command, *outputPath, genesis)
 	})
 }
 

@@ -54,7 +54,7 @@ func newWorkstationJoinCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		key, err := installOffer(directory, configuration, offer)
+		key, err := installOffer(command, directory, configuration, offer)
 		if err != nil {
 			return nil, err
 		}
@@ -71,7 +71,7 @@ func newWorkstationJoinCommand() *cobra.Command {
 
 // installOffer prepares directory for the agent. It refuses a directory of another hospital or ledger.
 func installOffer(
-	directory agent.Directory, configuration agent.Config, offer *invitation.Offer,
+	command *cobra.Command, directory agent.Directory, configuration agent.Config, offer *invitation.Offer,
 ) (*identity.PrivateKey, error) {
 	genesis, err := membership.ParseGenesis(offer.GenesisFile)
 	if err != nil {
@@ -101,7 +101,8 @@ func installOffer(
 	if _, _, err := directory.Initialize(configuration); err != nil {
 		return nil, err
 	}
-	if _, err := replaceGenesis(config.ResolvePath(string(directory), configuration.GenesisPath), genesis); err != nil {
+	genesisPath := config.ResolvePath(string(directory), configuration.GenesisPath)
+	if _, err := replaceGenesis(command, genesisPath, genesis); err != nil {
 		return nil, err
 	}
 	return keyfile.LoadIdentity(string(directory))

@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"filippo.io/edwards25519"
 )
 
 // FormatWithChecksum returns the form of key that people copy: its 64 hexadecimal digits, a hyphen and its CRC-32.
@@ -24,6 +26,9 @@ func ParsePublicKey(text string) (PublicKey, error) {
 	checksum, err := strconv.ParseUint(checksumText, 16, 32)
 	if hasChecksum && (err != nil || len(checksumText) != 8 || uint32(checksum) != crc32.ChecksumIEEE(key[:])) {
 		return PublicKey{}, fmt.Errorf("key %.80q does not match its checksum; copy it again from its owner", text)
+	}
+	if _, err := new(edwards25519.Point).SetBytes(key[:]); err != nil {
+		return PublicKey{}, fmt.Errorf("key %.80q is no Ed25519 public key; copy it again from its owner", text)
 	}
 	return key, nil
 }

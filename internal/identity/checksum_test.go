@@ -29,3 +29,11 @@ func TestParsePublicKeyRefusesEveryTypo(t *testing.T) {
 		}
 	}
 }
+
+func TestParsePublicKeyRefusesAKeyThatIsNoPoint(t *testing.T) {
+	for _, text := range []string{PublicKey{2}.String(), PublicKey{2}.FormatWithChecksum()} {
+		if _, err := ParsePublicKey(text); err == nil || !strings.Contains(err.Error(), "no Ed25519 public key") {
+			t.Errorf("%q gives error %v, expected a refusal, because nobody can sign for it", text, err)
+		}
+	}
+}

@@ -82,3 +82,19 @@ wait_until has_discarded_model
 apply_change pause
 fedledger model list --directory north | grep '^[0-9]' > models.txt
 while read -r round _ digest _; do expect_export "$digest" --directory north --round "$round"; done < models.txt
+
+# An export has every tied tensor, for strict loaders, and still gives the ledger's digest to 'inspect' and 'propose'.
+header='{"__metadata__":{"fedledger.tied":"{\"head\":\"v\"}"},"v":{"dtype":"F32","shape":[1],"data_offsets":[0,4]}}'
+printf "\\$(printf %o ${#header})\0\0\0\0\0\0\0%s\0\0\0\077" "$header" > tied.safetensors
+apply_change model tied.safetensors
+tied=$(get_current_digest)
+expect_export "$tied" --directory north
+grep -aq '"head":{"d' exported.safetensors
+apply_change model second.safetensors
+apply_change model exported.safetensors
+[ "$(get_current_digest)" = "$tied" ]
+
+# A genesis file goes to a pipe, or replaces the empty file of mktemp.
+: > empty.json
+fedledger genesis export empty.json --directory north
+timeout -s KILL 60 fedledger genesis export /dev/stdout --directory north | cmp empty.json -
