@@ -14,9 +14,10 @@ func TestCheckDialedAddress(t *testing.T) {
 			"3com.example:1 my_host:1 hospital-0:1 xn--mnchen-3ya.example:1",
 		"only a listener": "0.0.0.0:7400 [::]:7400 [::ffff:0.0.0.0]:1 [::%eth0]:1",
 		"port from 1":     "north.example:0 north.example:00",
-		"neither":         "10.0.0:1 300.1.1.1:1 010.0.0.1:1 0:1 north..example:1 -north:1 .:1 [north]:1 [1::2::3]:1 a%b:1",
-		"multicast":       "224.0.0.1:1 [ff02::1]:1 255.255.255.255:1",
-		"HOST:PORT":       "north.example :7400 https://north.example:443",
+		"neither": "10.0.0:1 300.1.1.1:1 010.0.0.1:1 0:1 north..example:1 -north:1 .:1 [north]:1 " +
+			"[1::2::3]:1 a%b:1",
+		"multicast": "224.0.0.1:1 [ff02::1]:1 255.255.255.255:1",
+		"HOST:PORT": "north.example :7400 https://north.example:443",
 	} {
 		for address := range strings.FieldsSeq(addresses) {
 			err := CheckDialedAddress(address)

@@ -191,7 +191,8 @@ func DecodeFile(path string, content []byte, destination any) error {
 		return err
 	}
 	if len(values) == 0 {
-		return fmt.Errorf("%s sets no key, as after a failed copy; restore it, or write 'version = %d' for the defaults",
+		return fmt.Errorf(
+			"%s sets no key, as after a failed copy; restore it, or write 'version = %d' for the defaults",
 			path, Version)
 	}
 	return decodeContent(path, content, destination)

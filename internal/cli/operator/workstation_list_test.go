@@ -10,7 +10,10 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-var firstKey, secondKey = identity.PublicKey{0xab}, identity.PublicKey{0xcd}
+var (
+	firstKey  = identity.NewKeyFromSeed([32]byte{1}).GetPublicKey()
+	secondKey = identity.NewKeyFromSeed([32]byte{2}).GetPublicKey()
+)
 
 // expandKeys replaces KEY1 and KEY2 with their hexadecimal form.
 func expandKeys(content string) []byte {

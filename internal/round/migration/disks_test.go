@@ -189,7 +189,7 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 		!slices.EqualFunc(entries[:recordedCount], recording.Entries[:recordedCount], bytes.Equal) {
 		t.Fatalf("expected at least %d recorded entries before the upgrade in\n%s", logSize, entries)
 	}
-	checkInterruptedRound(t, entries[:upgradeIndex], entries[upgradeIndex:])
+	checkInterruptedRound(t, recording.Charter.Version >= 4, entries[:upgradeIndex], entries[upgradeIndex:])
 
 	cluster.Validators[lateIndex].Start()
 	waitUntilCurrent(cluster, cluster.Validators[:4]...)
@@ -227,7 +227,7 @@ func choosePolicy(t *testing.T, cluster *nodetest.Cluster) {
 
 // checkInterruptedRound requires that a round with a roster fails with its credits, and that one before the recorded
 // check-ins opens again.
-func checkInterruptedRound(t *testing.T, before, after [][]byte) {
+func checkInterruptedRound(t *testing.T, mayRemovalWait bool, before, after [][]byte) {
 	after = slices.DeleteFunc(slices.Clone(after), func(entry []byte) bool {
 		return bytes.HasPrefix(entry, []byte(`{"type":"investigation_end"`))
 	})
@@ -235,7 +235,8 @@ func checkInterruptedRound(t *testing.T, before, after [][]byte) {
 	roundEntries := before[findEntry(before, `{"type":"round_open","round":%d,`, number):]
 	isReopened := findEntry(after, `{"type":"round_open","round":%d,`, number) == 1
 	// From protocol 4 on, the recorded removal waits for the end of an investigation.
-	isEndedForRemoval := findEntry(after, `{"type":"round_result","round":%d,"outcome":"aborted",`, number) == 1 &&
+	isEndedForRemoval := mayRemovalWait &&
+		findEntry(after, `{"type":"round_result","round":%d,"outcome":"aborted",`, number) == 1 &&
 		findEntry(after, `{"type":"decision","round":%d,"proposal":2,"outcome":"applied"`, number) == 2
 	if (isReopened || isEndedForRemoval) && findEntry(roundEntries, `{"type":"roster"`) < 0 {
 		return

@@ -85,7 +85,8 @@ func TestFindSeparableIsExactOnARingOfWholeHospitals(t *testing.T) {
 		isCredited := drawCredited(random, len(graph.members), 0.25)
 		_, isFound := graph.FindSeparable(isCredited, faultLimit)
 		if isFound == isConnectedWithoutAny(graph, listAllNeighbors(graph), isCredited, faultLimit) {
-			t.Fatalf("trial %d: isFound is %t for degree %d and faultLimit %d", trial, isFound, graph.degree, faultLimit)
+			t.Fatalf("trial %d: isFound is %t for degree %d and faultLimit %d",
+				trial, isFound, graph.degree, faultLimit)
 		}
 		counts[isFound]++
 	}

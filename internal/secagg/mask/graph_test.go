@@ -84,7 +84,8 @@ func TestGraphIsSymmetricAndBalanced(t *testing.T) {
 			lowest, highest := slices.Min(degrees), slices.Max(degrees)
 			if pair[0] == pair[1] {
 				if expected := min(16, sizes[pair[0]]-1); lowest != expected || highest != expected {
-					t.Fatalf("hospital %d: internal degrees from %d to %d, expected %d", pair[0], lowest, highest, expected)
+					t.Fatalf("hospital %d: internal degrees from %d to %d, expected %d",
+						pair[0], lowest, highest, expected)
 				}
 			} else if expected := min(int(math.Ceil(48/float64(len(sizes)-1))), sizes[pair[1]]); lowest < expected ||
 				highest > lowest+1 {
