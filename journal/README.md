@@ -50,10 +50,12 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | Entry | Superseded |
 |---|---|
 | [Encoding float models as integers](model-encoding.md) | The bounds on coordinates and their scale, by [clipping-and-noise.md](clipping-and-noise.md); rounding to nearest, by the same; truncated variances, by [variances-and-update-digests.md](variances-and-update-digests.md) |
-| [Clipping and noise](clipping-and-noise.md) | The noise, by [noise-deleted.md](noise-deleted.md) |
+| [Clipping and noise](clipping-and-noise.md) | The noise, by [noise-deleted.md](noise-deleted.md); the reports and the rule for levels, by [repeated-rounds.md](repeated-rounds.md) |
 | [The default noise on each kind of model](noise-by-model-kind.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [Why the default noise was deleted](noise-deleted.md) | |
 | [Privacy policies, a hospital's acceptance, and the cohort](privacy-policies.md) | |
+| [Repeated rounds, and public clipping](repeated-rounds.md) | |
+| [F32 moments over many decades lose their small entries](bug-f32-moments-lose-small-entries.md) | |
 | [Units that follow the roster, and digits for F64](units-and-digits.md) | |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |
 | [Model retention](model-retention.md) | |

@@ -1,6 +1,5 @@
 """Trains the examples on a running consortium, from a copy outside the checkout."""
 
-import itertools
 import json
 import math
 import os
@@ -18,8 +17,9 @@ from local_consortium import WORKSTATION_COUNT
 
 REPOSITORY = Path(__file__).parents[3]
 # Runs the trainer and keeps its files, so that the test can average the same updates in the clear.
-CAPTURE_SCRIPT = """"$@" && cp "$FEDLEDGER_OUTPUT" "trained-$FEDLEDGER_ROUND-$FEDLEDGER_PARTITION_INDEX" &&
-cp "$FEDLEDGER_INPUT" "global-$FEDLEDGER_ROUND-$FEDLEDGER_PARTITION_INDEX"
+CAPTURE_SCRIPT = """"$@" &&
+cp "$FEDLEDGER_OUTPUT" "trained-$FEDLEDGER_APPLIED_ROUNDS-$FEDLEDGER_PARTITION_INDEX" &&
+cp "$FEDLEDGER_INPUT" "global-$FEDLEDGER_APPLIED_ROUNDS-$FEDLEDGER_PARTITION_INDEX"
 """
 
 
@@ -33,13 +33,17 @@ def train_example(name: str, round_count: int, command: list[str]) -> Any:
     """Return the output of the example's evaluate.py, after a check of each round."""
     shutil.copytree(REPOSITORY / "examples" / name, ".", dirs_exist_ok=True)
     subprocess.run(["python", "create_model.py", "model"], check=True)
-    output_path = f"global-{round_count + 1}-0"
+    output_path = f"global-{round_count}-0"
     flags = ["--model", "model", "--rounds", str(round_count), "--output", output_path, "--directory", "consortium"]
     subprocess.run(["fedledger", "demo", *flags, "--", "sh", "-c", CAPTURE_SCRIPT, "sh", *command], check=True)
     manifest = json.loads(subprocess.check_output(["fedledger", "model", "inspect", "--json", "model"]))
-    possible_levels = np.zeros((1, sum(spec["rule"] == "averaged" for spec in manifest["tensors"])))
-    for round_number in range(1, round_count + 1):
-        possible_levels = check_round(round_number, manifest["tensors"], possible_levels)
+    levels = np.zeros(sum(spec["rule"] == "averaged" for spec in manifest["tensors"]))
+    applied_count = 0
+    for path in sorted(Path("consortium/workstations/0/rounds").glob("*.json")):
+        result = json.loads(path.read_text())["result"]
+        levels = check_round(result, applied_count, manifest["tensors"], levels)
+        applied_count += result["model_applied"]
+    assert applied_count == round_count
     evaluation = json.loads(subprocess.check_output(["python", "evaluate.py", output_path]))
     print(evaluation)
     return evaluation
@@ -64,85 +68,40 @@ def compute_limits(tensors: list[Any], levels: Any) -> Any:
     return compute_limit_factors(tensors) * np.where(levels > 0, levels, default_levels)
 
 
-def adapt_level(level: float, reports: Any) -> float:
-    """Return a tensor's next level, given the reports of a quorum with f = 1."""
-    reports = np.sort(reports[reports > 0])
-    if len(reports) < 2:
-        return level
-    target = np.clip(level or 1, *sorted([reports[1], reports[-2]]))
-    return float(np.clip(target, level / 2, level * 2) if level else target)
+def adapt_levels(levels: Any, reports: Any, is_repeated: bool) -> Any:
+    """Return the next level of each tensor, given one row of reports for each of four hospitals, so f = 1."""
+    targets = np.sort(reports, axis=0)[-2]
+    lowest, highest = (levels, 16 * levels) if is_repeated else (levels / 2, 2 * levels)
+    return np.where(targets == 0, levels, np.where(levels == 0, targets, np.clip(targets, lowest, highest)))
 
 
-def compute_factors(norms: Any) -> Any:
-    """Return the clipping factor of each tensor, given the norm of its differences divided by its limit."""
-    low, high = 0.0, 1.0
-    for _ in range(60):
-        middle = (low + high) / 2
-        low, high = (middle, high) if np.linalg.norm(np.minimum(norms, middle)) <= 1 else (low, middle)
-    return low / np.maximum(norms, low)
-
-
-def matches_clipping(factors: Any, relative_norms: Any) -> bool:
-    # An update that its rounding takes beyond the budget is scaled down.
-    scalings = factors / compute_factors(relative_norms)
-    return bool(0.999 < scalings[0] < 1 + 1e-6 and np.allclose(scalings, scalings[0], rtol=1e-6))
-
-
-def check_round(round_number: int, specs: list[Any], possible_levels: Any) -> Any:
-    """Require that the next model is the mean of the clipped updates, with the documented limits.
-
-    The levels depend on which quorum reports first, so possible_levels has one row for each outcome. The result is
-    possible_levels of the next round.
-    """
-    paths = [f"trained-{round_number}-{index}" for index in range(WORKSTATION_COUNT)]
+def check_round(result: Any, applied_count: int, specs: list[Any], levels: Any) -> Any:
+    """Require the documented limits, and a repetition or the plain weighted mean. Return the next round's levels."""
+    paths = [f"trained-{applied_count}-{index}" for index in range(WORKSTATION_COUNT)]
     counts = [int(safetensors.safe_open(path, "numpy").metadata()["fedledger.sample_count"]) for path in paths]
     assert len(set(counts)) == WORKSTATION_COUNT, "the split must be uneven"
-    previous, following = (safetensors.numpy.load_file(f"global-{round_number + step}-0") for step in (0, 1))
+    previous, following = (safetensors.numpy.load_file(f"global-{applied_count + step}-0") for step in (0, 1))
     names = [spec["name"] for spec in specs if spec["rule"] == "averaged"]
-    for spec in specs:
-        if spec["rule"] == "kept":
-            np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)
-
     updates = [safetensors.numpy.load_file(path) for path in paths]
-    records = [
-        json.loads(Path(f"consortium/workstations/{index}/rounds/{round_number:09}.json").read_text())
-        for index in range(WORKSTATION_COUNT)
-    ]
-    all_factors = np.array(
-        [[record["clipping"].get("tensor_factors", {}).get(name, 1) for name in names] for record in records]
-    )
     tensors = [previous[name] for name in names]
     norms = np.array(
         [[np.linalg.norm(update[name].astype(np.float64) - previous[name]) for name in names] for update in updates]
     )
-    limit_factors = compute_limit_factors(tensors)
-    possible_levels = [
-        levels
-        for levels in possible_levels
-        if math.isclose(records[0]["result"].get("norm_limit", 0), max(limit_factors * levels), rel_tol=1e-6)
-        and all(map(matches_clipping, all_factors, norms / compute_limits(tensors, levels)))
-    ]
-    assert possible_levels, f"no documented levels give the limit and the clipping factors of round {round_number}"
-    limits = np.max([compute_limits(tensors, levels) for levels in possible_levels], axis=0)
+    limits = compute_limits(tensors, levels)
+    assert result.get("clipped_count", 0) == np.count_nonzero(np.linalg.norm(norms / limits, axis=1) > 1)
+    if result.get("repeated"):
+        return adapt_levels(levels, round_up_norms(norms), is_repeated=True)
 
-    steps: dict[str, Any] = dict.fromkeys(names, 0.0)
-    for index, (update, factors) in enumerate(zip(updates, all_factors, strict=True)):
-        print(f"round {round_number}, {counts[index]} samples: smallest clipping factor {factors.min():.2g}")
-        for name, factor in zip(names, factors * counts[index] / sum(counts), strict=True):
-            trained = update[name].astype(np.float64)
-            steps[name] += factor * (trained - previous[name]).ravel()
-
+    assert not {"clipped_count", "weight_capped_count", "weight_raised_count"} & result.keys(), result
+    assert math.isclose(result.get("norm_limit", 0), max(compute_limit_factors(tensors) * levels), rel_tol=1e-6)
+    for spec in specs:
+        if spec["rule"] == "kept":
+            np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)
     for name, limit in zip(names, limits, strict=True):
-        values = previous[name].astype(np.float64).ravel()
-        expected = values + steps[name]
-        bound = WORKSTATION_COUNT * limit / 2**26 + np.spacing(np.abs(following[name])).astype(np.float64).ravel()
-        np.testing.assert_array_less(np.abs(following[name].ravel() - expected), bound, err_msg=name)
-    next_levels = [
-        list(map(adapt_level, levels, np.transpose(reports)))
-        for levels in possible_levels
-        for reports in itertools.combinations(round_up_norms(norms), WORKSTATION_COUNT - 1)
-    ]
-    return np.unique(next_levels, axis=0)
+        expected = np.average([update[name].astype(np.float64) for update in updates], axis=0, weights=counts)
+        bound = WORKSTATION_COUNT * limit / 2**26 + np.spacing(np.abs(following[name])).astype(np.float64)
+        np.testing.assert_array_less(np.abs(following[name] - expected), bound, err_msg=name)
+    return adapt_levels(levels, round_up_norms(norms), is_repeated=False)
 
 
 def test_flower_client_matches_central_training() -> None:
