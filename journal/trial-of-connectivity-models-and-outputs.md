@@ -24,7 +24,7 @@ two mask layers with 30% dropouts and `investigation_interval=1`; 4 validators a
 ## Tied models and the exchange directory
 
 A tied PyTorch network was trained on four validators through a proposal, a rollback, exports, and a backup and restore. One trainer used the Python package of protocol 4,
-and two agents ran as another user on root's volumes. Every round was credited, and the exports after the rollback and the restore were identical.
+and two agents ran as another user on root's volumes. Every update was credited, and the exports after the rollback and the restore were identical.
 
 | Bug | Fix |
 |---|---|
@@ -43,5 +43,5 @@ The key `fedledger.digest` makes it non-canonical, so `inspect` and `propose` gi
 | Another validator's address passed in another spelling, such as `[::ffff:10.0.0.1]:7400` | IP addresses are compared by value |
 | `genesis export /dev/stdout` into a pipe read that pipe and hung. An empty file, as from `mktemp`, was refused | Only a regular file with content is compared |
 
-No fault showed in 13 commands that write, with refused `chmod`, `chown`, `flock` and links, or in 87 re-saved forms of `config.toml` and a workstation list.
+No fault showed in 12 commands that write, with refused `chmod`, `chown`, `flock` and links, or in 87 re-saved forms of `config.toml` and a workstation list.
 Extreme settings within their ranges, such as timeouts of 100 ms, are still accepted, because tests use them and a quorum must approve them.
