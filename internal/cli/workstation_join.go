@@ -79,8 +79,9 @@ func installOffer(
 	}
 	configuration.Hospital = offer.Hospital
 	configuration.BootstrapPeer = offer.BootstrapPeer
-	if key, _, hasPeer := strings.Cut(offer.BootstrapPeer, "@"); hasPeer && configuration.ValidatorAddress != "" {
-		configuration.BootstrapPeer = key + "@" + configuration.ValidatorAddress
+	configuration.HospitalKey, _, _ = strings.Cut(offer.BootstrapPeer, "@")
+	if offer.BootstrapPeer != "" && configuration.ValidatorAddress != "" {
+		configuration.BootstrapPeer = configuration.HospitalKey + "@" + configuration.ValidatorAddress
 	}
 	existing, err := directory.LoadConfig()
 	if err == nil {

@@ -143,6 +143,7 @@ func (boundary *Boundary) applyProposal(transition *Transition, proposal *Propos
 	}
 	proposal.Outcome = auditlog.OutcomeApplied
 	transition.StartsEpoch = len(transition.Departed) > 0 || len(next) != len(previous)
+	members.RecordFormerPolicies(transition.Membership)
 	members.CarryAcceptances(transition.Membership.Settings.GetPolicy())
 	proposal.adoptAcceptances(members)
 	transition.Membership = members

@@ -107,6 +107,10 @@ func TestStrongerPolicyNeedsNoAcceptanceAndJoinersKeepIt(t *testing.T) {
 	if _, isKept := ledger.members.Acceptances["joiner"]; isKept {
 		t.Error("the acceptance of a removed hospital is kept")
 	}
+	expected := map[string]membership.Policy{"joiner": membership.NewPolicy(membership.PrivacyCohort, wholeCohort)}
+	if actual := ledger.members.FormerPolicies; !maps.Equal(actual, expected) {
+		t.Errorf("the former policies are %v, expected %v", actual, expected)
+	}
 }
 
 func TestInvalidPolicyIsRefused(t *testing.T) {

@@ -116,6 +116,33 @@ func (membership *Membership) CarryAcceptances(previous Policy) {
 	}
 }
 
+// RecordFormerPolicies follows each change of the hospitals of previous. For each key that has ended, it keeps the last
+// accepted policy unless that is PrivacyExact. A quorum can install its own key under a hospital's name and accept with
+// it, which a workstation that was off or is reinstalled could not otherwise detect.
+func (membership *Membership) RecordFormerPolicies(previous *Membership) {
+	if previous.Settings.isBeforePrivacyPolicies() {
+		return
+	}
+	previousPolicy := previous.Settings.GetPolicy()
+	for _, hospital := range previous.Hospitals {
+		policy := previous.Acceptances.Get(hospital.Name, previousPolicy).Policy
+		if policy.Privacy == PrivacyExact {
+			continue
+		}
+		index := FindHospital(membership.Hospitals, hospital.Name)
+		if index >= 0 && membership.Hospitals[index].Key == hospital.Key {
+			continue
+		}
+		if former, isRecorded := membership.FormerPolicies[hospital.Name]; isRecorded && former != policy {
+			policy = Policy{Privacy: PrivacyUndecided} // No policy is covered by both.
+		}
+		policies := map[string]Policy{}
+		maps.Copy(policies, membership.FormerPolicies)
+		policies[hospital.Name] = policy
+		membership.FormerPolicies = policies
+	}
+}
+
 // UpgradePrivacy replaces noise_ratio by a policy. previous holds the settings of the last round before the upgrade,
 // which differ if a vote against the noise was applied at the end of that round.
 func (membership *Membership) UpgradePrivacy(previous *Settings) {

@@ -88,7 +88,7 @@ func (charter *Charter) validatePolicy() error {
 	const firstVersion = 5
 	members := &charter.Membership
 	switch {
-	case len(members.Acceptances) > 0:
+	case len(members.Acceptances)+len(members.FormerPolicies) > 0:
 		return errors.New("the charter has acceptances, expected none, because the founders accept by signing it")
 	case charter.Version >= firstVersion:
 		return cmp.Or(members.Settings.Privacy.CheckIsChoice(), members.CheckCohort())

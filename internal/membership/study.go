@@ -17,6 +17,8 @@ type Study struct {
 	Configuration Configuration `json:"configuration,omitempty"`
 	// Acceptances holds what the hospitals have accepted of Settings.GetPolicy.
 	Acceptances Acceptances `json:"acceptances,omitempty"`
+	// FormerPolicies is described at RecordFormerPolicies. It is indexed by hospital name, and immutable.
+	FormerPolicies map[string]Policy `json:"former_policies,omitempty"`
 }
 
 // IsTrainingPaused reports a pause by a vote, or for lack of a privacy policy.

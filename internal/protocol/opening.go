@@ -25,8 +25,9 @@ type Opening struct {
 	Configuration     membership.Configuration `cbor:",omitempty"`
 	Evaluation        EvaluationSummary        `cbor:",omitzero"`
 	// EnrollmentDigests is the result of membership.ComputeEnrollmentDigests. It is empty before protocol 4.
-	EnrollmentDigests []uint64               `cbor:",omitempty"`
-	Acceptances       membership.Acceptances `cbor:",omitempty"`
+	EnrollmentDigests []uint64                     `cbor:",omitempty"`
+	Acceptances       membership.Acceptances       `cbor:",omitempty"`
+	FormerPolicies    map[string]membership.Policy `cbor:",omitempty"`
 }
 
 // GetEnrollmentDigest returns the digest of the enrollments of hospital, or 0 if the opening has none.

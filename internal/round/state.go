@@ -121,6 +121,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsTrainingPaused(),
 		NormLevels:        snapshot.NormLevels,
 		Acceptances:       members.Acceptances,
+		FormerPolicies:    members.FormerPolicies,
 		AppliedRoundCount: models[len(models)-1].AppliedRoundCount,
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,23 +21,26 @@ type AcceptanceSource struct {
 // getFirstAcceptance returns what the hospital has accepted with the genesis file, and the key that may replace it.
 func (source *AcceptanceSource) getFirstAcceptance(opening *Opening) membership.Acceptance {
 	first := membership.Acceptance{Policy: source.Founding.Settings.GetPolicy()}
+	stated := opening.Acceptances.Get(source.Hospital, opening.Settings.GetPolicy())
 	hospitals := source.Founding.Hospitals
 	if first.Policy.Privacy == membership.PrivacyUndecided {
 		// Such a file cannot tell whether the ledger still added noise at the upgrade, or had replaced the key.
-		first.Policy = opening.Acceptances.Get(source.Hospital, opening.Settings.GetPolicy()).Policy
+		first.Policy = stated.Policy
 		hospitals = nil
 	}
-	if membership.FindHospital(hospitals, source.Hospital) < 0 {
-		hospitals = opening.Hospitals
+	if index := membership.FindHospital(hospitals, source.Hospital); index >= 0 {
+		first.Key = hospitals[index].Key
+	} else {
+		first.Key = cmp.Or(stated.Key, opening.Hospitals[membership.FindHospital(opening.Hospitals, source.Hospital)].Key)
 	}
-	first.Key = hospitals[membership.FindHospital(hospitals, source.Hospital)].Key
 	return first
 }
 
 // CheckAcceptance returns why the workstation must not check in for the round of opening, which lists its hospital.
 //
 // Validators refuse such a check-in too, but a quorum certifies any opening that it likes, and can replace the
-// hospital's key. Trust therefore pins the latest acceptance that the known key has signed.
+// hospital's key. Trust therefore pins the latest acceptance that the known key has signed. The pin may be missing or
+// outdated, so only ConfirmedKey can accept more than the hospital's former keys did.
 func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) error {
 	trust.mutex.Lock()
 	defer trust.mutex.Unlock()
@@ -55,17 +59,23 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 		trust.acceptance = pinned
 		trust.revision++
 	}
+	accepted := pinned.Policy
+	former, isRecorded := opening.FormerPolicies[source.Hospital]
+	if isRecorded && !former.Covers(policy) && (!isValid || stated.Key != source.ConfirmedKey) {
+		accepted = former
+		isKnownKey = false
+	}
 	study := membership.Study{Settings: opening.Settings, Acceptances: opening.Acceptances}
 	switch obstacle := study.DescribePrivacyObstacle(source.Hospital); {
 	case obstacle != "":
 		return errors.New(obstacle)
-	case pinned.Policy.Covers(policy):
+	case accepted.Covers(policy):
 		return nil
 	case isValid && !isKnownKey:
 		return fmt.Errorf("privacy=%s is accepted by key %s, which has replaced the key of hospital %q that this "+
 			"workstation knows; if the hospital's operator confirms the new key, set it as hospital_key in config.toml",
 			policy.Privacy, stated.Key.FormatWithChecksum(), source.Hospital)
 	default:
-		return errors.New(pinned.Policy.DescribeRefusal(source.Hospital, policy))
+		return errors.New(accepted.DescribeRefusal(source.Hospital, policy))
 	}
 }

@@ -98,3 +98,60 @@ func TestQuorumCannotFakeOrReplayAnAcceptance(t *testing.T) {
 		})
 	}
 }
+
+// The openings are honest. A quorum has replaced the hospital's key by votes, before the workstation saw any round.
+func TestNewWorkstationRefusesWhatOnlyAnUnconfirmedKeyAccepts(t *testing.T) {
+	ownKey := identity.NewKeyFromSeed(wire.Digest{1})
+	newKey := identity.NewKeyFromSeed(wire.Digest{2})
+	ledger := wire.Digest{3}
+	exact := membership.Settings{Privacy: membership.PrivacyExact}
+	cohort := membership.Settings{Privacy: membership.PrivacyCohort, Cohort: "a,b,c,d"}
+	withNoise := membership.Settings{}
+	for name, test := range map[string]struct {
+		founding, former, current membership.Settings
+		isJoiner, isConfirmed     bool
+		signer                    *identity.PrivateKey
+		// expected is a part of the refusal, or empty.
+		expected string
+	}{
+		"narrowed to a cohort":   {exact, cohort, exact, false, false, newKey, "hospital_key"},
+		"joiner":                 {exact, cohort, exact, true, false, newKey, "hospital_key"},
+		"upgraded with noise":    {withNoise, withNoise, exact, false, false, newKey, "hospital_key"},
+		"removed and added":      {withNoise, withNoise, exact, false, false, nil, "accept-privacy"},
+		"confirmed":              {withNoise, withNoise, exact, false, true, newKey, ""},
+		"the former policy":      {exact, cohort, cohort, false, false, newKey, ""},
+		"exact all along":        {exact, exact, cohort, false, false, newKey, ""},
+		"signed before the vote": {cohort, exact, exact, true, false, ownKey, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hospitals := []membership.Hospital{{Name: "own", Key: ownKey.GetPublicKey()}}
+			source := AcceptanceSource{Hospital: "own", Founding: &membership.Membership{}}
+			source.Founding.Settings = test.founding
+			if !test.isJoiner {
+				source.Founding.Hospitals = hospitals
+			}
+			if test.isConfirmed {
+				source.ConfirmedKey = newKey.GetPublicKey()
+			}
+			committee := membership.NewCommittee(ledger, membership.FirstEpoch, hospitals)
+			opening := &Opening{Opening: protocol.Opening{
+				Domain: committee.GetDomain(1), Settings: test.current,
+				Hospitals: []membership.Hospital{{Name: "own", Key: newKey.GetPublicKey()}},
+			}}
+			if test.former.Privacy != membership.PrivacyExact {
+				opening.FormerPolicies = map[string]membership.Policy{"own": test.former.GetPolicy()}
+			}
+			if test.signer != nil {
+				acceptance := membership.SignAcceptance(test.signer, ledger, test.current.GetPolicy(), 1)
+				opening.Acceptances = membership.Acceptances{"own": *acceptance}
+			}
+			trust := NewTrust(committee, hospitals)
+			for range 2 { // The first call pins.
+				err := trust.CheckAcceptance(opening, source)
+				if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
+					t.Fatalf("the refusal is %v, expected %q", err, test.expected)
+				}
+			}
+		})
+	}
+}

@@ -51,6 +51,10 @@ var policyBugs = []bug{{
 	original: "if isValid && isKnownKey", replacement: "if isValid",
 	detectors: []string{"client/submission.TestQuorumCannotFakeOrReplayAnAcceptance"},
 }, {
+	name: "policy: a new workstation believes a replaced key", file: "client/submission/acceptance.go",
+	original: "if isRecorded && !former", replacement: "if false && isRecorded && !former",
+	detectors: []string{"client/submission.TestNewWorkstationRefusesWhatOnlyAnUnconfirmedKeyAccepts"},
+}, {
 	name: "policy: an older acceptance is replayed", file: "client/submission/acceptance.go",
 	original: " && stated.Supersedes(pinned)", replacement: "",
 	detectors: []string{"client/submission.TestQuorumCannotFakeOrReplayAnAcceptance"},
