@@ -1,4 +1,4 @@
-# Units that follow the roster, and digits for F64
+# Units that follow the roster, and digits for small tensors
 
 ## Problem
 
@@ -71,7 +71,10 @@ Six digits would give 24 bits instead of 20 for 81 elements at 2,400 workstation
 A first version rounded the lowest digit toward zero. That bias added up over 2,400 workstations to a relative error of 0.002 in the smallest element, so only a fall in a non-negative tensor is rounded so now.
 On a real consortium of four, the largest standardized error of the covariance over nine decades is 6·10⁻¹¹. The sampler takes 12 ns for a sample.
 
-F32 tensors have no digits. Those of every network's biases and normalization layers would add megabytes to each update.
+At first only F64 tensors had digits. In F32, XᵀX of raw features then lost 2.6 points against plain averaging, and the covariance became indefinite.
+So the smallest F32 tensors have them too, with a budget of their own of 2²¹. They are limited to 16,384 elements, because a network's biases and normalization layers would add megabytes.
+
+Digits first replaced the element limits. With the 16 bits of 2,400 workstations, they leave a variance of 0.005 beside one of 9·10⁹ no resolution, so below 28 bits a tensor has both.
 
 ## The floor on variances
 

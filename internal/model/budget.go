@@ -31,8 +31,8 @@ type Budgets struct {
 	scale, allowance uint64
 	// They share coordinateScale in the same way, so that no coordinate of their sum wraps around the field.
 	coordinateScale, coordinateAllowance uint64
-	// digitBits is that of each low digit, or 0 if the round uses none.
-	digitBits int
+	// digitBits is that of the low digits of each of digitClasses, or 0 if the round uses none.
+	digitBits [len(digitClasses)]int
 }
 
 // NewBudgets reads the fields MemberCount, ScaleLimit and Metrics of encoding.
@@ -41,11 +41,14 @@ func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 	if encoding.ScaleLimit != 0 {
 		budgets.scale = min(budgets.scale, encoding.ScaleLimit)
 	}
-	_, digitElementCount := manifest.listDigitOffsets()
-	budgets.digitBits, budgets.allowance = chooseDigitBits(digitElementCount, encoding.MemberCount, budgets.scale)
+	for index, class := range digitClasses {
+		bitCount, allowance := class.chooseBitCount(manifest, encoding.MemberCount, budgets.scale)
+		budgets.digitBits[index] = bitCount
+		budgets.allowance += allowance
+	}
 	budgets.allowance += computeRoundingAllowance(manifest.GetUpdateLength(encoding.Metrics)) +
 		uint64(len(encoding.Metrics))*getInvalidTallyNorm(encoding.MemberCount)
-	budgets.coordinateAllowance = maxCarry << budgets.digitBits
+	budgets.coordinateAllowance = maxCarry << slices.Max(budgets.digitBits[:])
 	budgets.coordinateScale = field.Modulus/2 - uint64(encoding.MemberCount)*(budgets.coordinateAllowance+1)
 	return budgets
 }

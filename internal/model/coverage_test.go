@@ -56,7 +56,7 @@ func checkMissingReportIsHidden(drawCount, roundCount int, countVotes voteCounte
 			weight := Weight{uint64(count), totalSampleCount}
 			for range roundCount {
 				requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
-				coverage := float64(countVotes(update[1:])) / rosterVoteCount
+				coverage := float64(countVotes(update[manifest.GetUpdateLength(nil):])) / rosterVoteCount
 				missingCount -= coverage * totalSampleCount / float64(roundCount)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 // Half of the values decay to about one integer unit, as an optimizer's second moments of dead neurons do.
 func TestDecayingValuesStayNonNegative(t *testing.T) {
+	disableF32Digits(t)
 	const length, roundCount = 2000, 30
 	for _, memberCount := range []int{4, 40} {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -36,6 +37,7 @@ func TestDecayingValuesStayNonNegative(t *testing.T) {
 }
 
 func TestFallingValuesStayNonNegativeWithUnequalWeights(t *testing.T) {
+	disableF32Digits(t)
 	const length, totalSampleCount = 8000, 12030
 	sampleCounts := []uint64{4000, 4000, 4000, 30}
 	random := rand.New(rand.NewPCG(1, 1))

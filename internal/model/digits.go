@@ -11,17 +11,17 @@ import (
 	"tavora.example/fedledger/internal/secagg/prg"
 )
 
-// An element of a small F64 tensor has low digits beside its coordinate, which is its high digit. Each carry between
+// An element of a small tensor has low digits beside its coordinate, which is its high digit. Each carry between
 // two digits is random, so the sums of the digits show only their exact total. With plain carries, they would tell the
 // sites' values (1200, 0, 0) from (400, 400, 400) (journal/units-and-digits.md).
 const (
 	lowDigitCount = 4
-	// maxDigitElementCount limits the low digits to 4.8 MB of an update, and covers a covariance of 512 features.
-	maxDigitElementCount = 300_000
-	// With fewer than minDigitBits, element limits give more precision, and the low digits are zero.
+	// These limit the low digits to 4.8 MB and 256 KiB of an update, and cover covariances of 512 and 127 features.
+	maxF64DigitElementCount, maxF32DigitElementCount = 300_000, 1 << 14
+	// With fewer than minDigitBits, the low digits are zero.
 	minDigitBits, maxDigitBits = 3, 9
-	// digitBudgetDivisor limits the digits' budgets to a part of the scale. A faulty member can use its own anywhere.
-	digitBudgetDivisor = 8
+	// sufficientDigitBits gives the precision of the element limits under a limit of 2³⁷, and clips no element.
+	sufficientDigitBits = 7
 	// maxCarry exceeds every carry's noise: the sampler's terms end at 22 of their deviations.
 	maxCarry = 70
 )
@@ -30,54 +30,78 @@ var getCarryDistribution = sync.OnceValue(func() *gaussian.Distribution {
 	return requireValue(gaussian.NewDistribution(gaussian.MinDeviation))
 })
 
-// listDigitOffsets returns the index in an update at which the low digits of each tensor start, or 0 for a tensor
-// without any, and the number of elements that have them. The smallest F64 tensors get digits first.
-func (manifest *Manifest) listDigitOffsets() (offsets []int, elementCount int) {
-	var indexes []int
+// digitClass limits the digits of the tensors of one dtype. Each class has its own budget, so that the many small F32
+// tensors of a network take no bits from an F64 one.
+type digitClass struct {
+	dtype           safetensors.DType
+	maxElementCount int
+	// budgetDivisor limits the digits' budgets to a part of the scale. A faulty member can use its own anywhere.
+	budgetDivisor uint64
+}
+
+var digitClasses = [...]digitClass{
+	{safetensors.F64, maxF64DigitElementCount, 8}, {safetensors.F32, maxF32DigitElementCount, 32},
+}
+
+// listTensors returns the indexes of the tensors with digits, which are the smallest, and their number of elements.
+func (class digitClass) listTensors(manifest *Manifest) (indexes []int, elementCount int) {
 	for index, spec := range manifest.Tensors {
-		if spec.isEncoded() && spec.DType == safetensors.F64 {
+		if spec.isEncoded() && spec.DType == class.dtype && !manifest.isFlat() {
 			indexes = append(indexes, index)
 		}
 	}
 	slices.SortStableFunc(indexes, func(left, right int) int {
 		return cmp.Compare(manifest.Tensors[left].CountElements(), manifest.Tensors[right].CountElements())
 	})
-	offsets = make([]int, len(manifest.Tensors))
-	start := manifest.CountParameters()
-	for _, index := range indexes {
-		if count := manifest.Tensors[index].CountElements(); elementCount+count <= maxDigitElementCount {
-			offsets[index] = start + lowDigitCount*elementCount
-			elementCount += count
+	for position, index := range indexes {
+		count := manifest.Tensors[index].CountElements()
+		if elementCount+count > class.maxElementCount {
+			return indexes[:position], elementCount
 		}
+		elementCount += count
 	}
-	return offsets, elementCount
+	return indexes, elementCount
 }
 
-// chooseDigitBits returns the most bits of a digit that the budgets allow, and what they add to each member's budget.
-func chooseDigitBits(elementCount, memberCount int, scale uint64) (bitCount int, allowance uint64) {
+// countLowDigits returns the number of integers that follow those of the model in an update.
+func (manifest *Manifest) countLowDigits() (count int) {
+	for _, class := range digitClasses {
+		_, elementCount := class.listTensors(manifest)
+		count += lowDigitCount * elementCount
+	}
+	return count
+}
+
+// chooseBitCount returns the most bits of a digit that the budgets allow, and what they add to each member's budget.
+func (class digitClass) chooseBitCount(
+	manifest *Manifest, memberCount int, scale uint64,
+) (bitCount int, allowance uint64) {
+	_, elementCount := class.listTensors(manifest)
 	// A digit has a deviation of 3.02 bases, so the norm exceeds this many bases with a probability below e⁻⁷².
 	baseCount := uint64(math.Ceil(3.1 * (math.Sqrt(float64((1+lowDigitCount)*elementCount)) + 12)))
 	for bitCount := maxDigitBits; bitCount >= minDigitBits && elementCount > 0; bitCount-- {
-		if uint64(memberCount)*baseCount<<bitCount <= min(scale, minScale)/digitBudgetDivisor {
+		if uint64(memberCount)*baseCount<<bitCount <= min(scale, minScale)/class.budgetDivisor {
 			return bitCount, baseCount << bitCount
 		}
 	}
 	return 0, 0
 }
 
-// tensorDigits locates the low digits of one tensor. Those of an element are adjacent, with the lowest first. The zero
-// value stands for a tensor without digits.
+// tensorDigits locates the low digits of one tensor. Those of an element are adjacent, with the lowest first. A tensor
+// without digits has no bits.
 type tensorDigits struct {
 	offset, bitCount int
 }
 
 // listDigits returns the digits of each tensor.
 func (manifest *Manifest) listDigits(budgets Budgets) []tensorDigits {
-	offsets, _ := manifest.listDigitOffsets()
-	digits := make([]tensorDigits, len(offsets))
-	for index, offset := range offsets {
-		if offset > 0 && budgets.digitBits > 0 {
-			digits[index] = tensorDigits{offset, budgets.digitBits}
+	digits := make([]tensorDigits, len(manifest.Tensors))
+	offset := manifest.CountParameters()
+	for classIndex, class := range digitClasses {
+		indexes, _ := class.listTensors(manifest)
+		for _, index := range indexes {
+			digits[index] = tensorDigits{offset, budgets.digitBits[classIndex]}
+			offset += lowDigitCount * manifest.Tensors[index].CountElements()
 		}
 	}
 	return digits
@@ -105,11 +129,15 @@ func (digits tensorDigits) splitProducts(
 	var buffer [lowDigitCount * tileLength]int64
 	noise := buffer[:lowDigitCount*len(differences)]
 	distribution.FillSamples(noise, source)
-	// The reduction exceeds the rounding errors of float64, which could take a value that falls to 0 below it.
-	factor *= 1 - 0x1p-50
 	for index, difference := range differences {
-		whole, fraction := math.Modf(float64(difference * factor))
-		if fraction /= digits.getLowestUnit(); fraction > 0 || !isNonNegative {
+		product := float64(difference * factor)
+		isTruncated := isNonNegative && product < 0
+		if isTruncated {
+			// The reduction exceeds the rounding errors of float64, which could take a value that falls to 0 below it.
+			product = float64(product * (1 - 0x1p-50))
+		}
+		whole, fraction := math.Modf(product)
+		if fraction /= digits.getLowestUnit(); !isTruncated {
 			fraction = math.Round(fraction)
 		}
 		value := int64(fraction)

@@ -102,7 +102,7 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 func TestDigitsFitTheBudgetOfTheLightestMember(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, test := range []struct{ elementCount, memberCount, expectedBitCount int }{
-		{1, 4, 9}, {81, 2400, 5}, {maxDigitElementCount, 4, 9}, {10_000, 2400, 0}, {maxDigitElementCount + 1, 4, 0},
+		{1, 4, 9}, {81, 2400, 5}, {maxF64DigitElementCount, 4, 9}, {10_000, 2400, 0}, {maxF64DigitElementCount + 1, 4, 0},
 	} {
 		manifest, global := inferModel(buildF64(make([]float64, test.elementCount)...))
 		trained := buildF64(slices.Repeat([]float64{1e-9}, test.elementCount)...)
@@ -113,20 +113,35 @@ func TestDigitsFitTheBudgetOfTheLightestMember(t *testing.T) {
 		weight := Weight{1, 1 << 40}
 		clipping := requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 		err := budgets.CheckEncoded(update, weight)
-		if err != nil || clipping.Factor != 1 || budgets.digitBits != test.expectedBitCount {
-			t.Errorf("%+v: error=%v, factor=%g and digitBits=%d", test, err, clipping.Factor, budgets.digitBits)
+		if err != nil || clipping.Factor != 1 || budgets.digitBits[0] != test.expectedBitCount {
+			t.Errorf("%+v: error=%v, factor=%g and digitBits=%d", test, err, clipping.Factor, budgets.digitBits[0])
 		}
 	}
 }
 
-func TestSmallestF64TensorsGetDigits(t *testing.T) {
-	manifest := newSizedManifest([]int{maxDigitElementCount - 5, 3, 10, 4})
+func TestSmallestTensorsOfEachClassGetDigits(t *testing.T) {
+	manifest := newSizedManifest([]int{maxF64DigitElementCount - 5, 4, 10, 3, maxF32DigitElementCount - 9})
 	for _, index := range []int{0, 1, 3} {
 		manifest.Tensors[index].DType = safetensors.F64
 	}
 	start := manifest.CountParameters()
-	offsets, count := manifest.listDigitOffsets()
-	if expected := []int{0, start, 0, start + 3*lowDigitCount}; !slices.Equal(offsets, expected) || count != 7 {
-		t.Errorf("offsets=%d and count=%d, expected %d and 7", offsets, count, expected)
+	expected := []tensorDigits{{}, {start + 12, 7}, {start + 28, 4}, {start, 7}, {}}
+	actual := manifest.listDigits(manifest.NewBudgets(Encoding{MemberCount: 1100}))
+	if length := manifest.GetUpdateLength(nil); !slices.Equal(actual, expected) || length != start+68 {
+		t.Errorf("digits=%v and length=%d, expected %v and %d", actual, length, expected, start+68)
+	}
+}
+
+// The values are second moments of raw features, and each site's differ by a tenth.
+func TestSmallF32TensorIsAveragedToItsLastBit(t *testing.T) {
+	consortium := newTestConsortium(buildTable([]float64{3e4, 1, -1e-3, 3e-5}))
+	expected := readValues(consortium.global, "table")
+	consortium.trainTable(4, func(workstation, _ int, global float64) float64 {
+		return global * (1.1 + 0.1*float64(workstation))
+	})
+	for index, actual := range readValues(consortium.global, "table") {
+		if math.Abs(actual/expected[index]/1.25-1) > 0x1p-23 {
+			t.Errorf("values[%d]=%g, expected %g", index, actual, 1.25*expected[index])
+		}
 	}
 }

@@ -22,12 +22,12 @@ type elementLimits struct {
 }
 
 // newElementLimits takes the tensor's global data and its limit. Under a fixed limit, only normalization statistics
-// have any, because their limit always follows their largest values. A tensor with digits needs none.
+// have any, because their limit always follows their largest values. Enough digits replace them.
 func (encoding Encoding) newElementLimits(
 	spec TensorSpec, role tensorRole, global []byte, limit float64, digits tensorDigits,
 ) elementLimits {
 	isPlain := role == roleWeight && encoding.NormLimit != 0
-	if isPlain || digits.arePresent() || limit <= minElementLimit || !spec.isEncoded() {
+	if isPlain || digits.bitCount >= sufficientDigitBits || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}
 	ratio := fullLimitValueRatio * limit / spec.computeNorm(global) * math.Sqrt(float64(spec.CountElements()))

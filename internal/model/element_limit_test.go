@@ -8,11 +8,12 @@ import (
 )
 
 // The variances start at 1, and are those of pH, lactate, glucose and platelets per microliter.
+// The rosters have digits of 9, 6 and 4 bits, and none.
 func TestSmallVarianceIsResolvedBesideAHugeOne(t *testing.T) {
 	const roundCount = 16
 	variances := []float64{0.005, 1.4, 2500, 9e9}
 	for _, name := range []string{"bn.running_var", "3"} {
-		for _, memberCount := range []int{4, 600} {
+		for _, memberCount := range []int{4, 600, 2400, 5200} {
 			random := rand.New(rand.NewPCG(1, 1))
 			consortium := newTestConsortium(buildFile(nil, newF32(name, 1, 1, 1, 1)))
 			for range roundCount {
@@ -36,6 +37,7 @@ func TestSmallVarianceIsResolvedBesideAHugeOne(t *testing.T) {
 }
 
 func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("a", -0.01, 1e9)))
 	encoding := newPlainEncoding(0, 1)
 	update := requireValue(encodeUpdate(manifest, global, buildFile(nil, newF32("a", -0.02, 1.1e9)), encoding,
@@ -49,6 +51,7 @@ func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
 
 // The variance of creatinine falls from 1 to 0.09 beside that of platelets per microliter.
 func TestSmallVarianceIsResolvedUnderFixedAndAdaptiveLimits(t *testing.T) {
+	disableF32Digits(t)
 	buildLayer := func(variance, plateletVariance float64) []byte {
 		return buildFile(nil, newF32("running_mean", 1, 250e3), newF32("running_var", variance, plateletVariance))
 	}
@@ -65,6 +68,7 @@ func TestSmallVarianceIsResolvedUnderFixedAndAdaptiveLimits(t *testing.T) {
 }
 
 func TestZeroHasTheWholeLimitOfItsTensor(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("costs", 20_000, 0)))
 	next, _ := runRound(manifest, global, buildFile(nil, newF32("costs", 20_000, 14_000)), newDefaultEncoding())
 	if actual := readValues(next, "costs")[1]; math.Abs(actual-14_000) > 0.01 {

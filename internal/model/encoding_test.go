@@ -77,6 +77,7 @@ func TestCountsAreAveragedAndUnchangedElementsStayBitIdentical(t *testing.T) {
 }
 
 func TestEncodingFailsWithoutRandomness(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("a", 0)))
 	_, err := manifest.EncodeUpdate([]int32{0}, global, global, newDefaultEncoding(), Weight{1, 4}, &bytes.Buffer{})
 	checkError(t, err, "read a seed for the rounding")
@@ -84,6 +85,7 @@ func TestEncodingFailsWithoutRandomness(t *testing.T) {
 
 // Each difference is a tenth of an integer unit, which rounding to nearest would turn into 0.
 func TestSmallStepsOfManyMembersAddUp(t *testing.T) {
+	disableF32Digits(t)
 	const memberCount = 2400
 	steps := slices.Repeat([]float64{0.1 * memberCount / minScale, -0.1 * memberCount / minScale}, 50)
 	zeros := make([]float64, len(steps))

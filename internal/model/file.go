@@ -198,6 +198,14 @@ func NewFlatModel(parameterCount int) (*Manifest, []byte) {
 // NewFlatManifest returns the manifest of NewFlatModel, which it does not validate.
 func NewFlatManifest(parameterCount int) *Manifest {
 	return &Manifest{Tensors: []TensorSpec{
-		{Name: "parameters", DType: safetensors.F32, Shape: []int{parameterCount}, Rule: Averaged},
+		{Name: flatTensorName, DType: safetensors.F32, Shape: []int{parameterCount}, Rule: Averaged},
 	}}
+}
+
+const flatTensorName = "parameters"
+
+// isFlat reports a manifest of NewFlatManifest. It has no digits, so a benchmark's update is one integer a parameter.
+func (manifest *Manifest) isFlat() bool {
+	first := manifest.Tensors[0]
+	return len(manifest.Tensors) == 1 && first.Name == flatTensorName && first.DType == safetensors.F32
 }

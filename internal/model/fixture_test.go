@@ -152,3 +152,10 @@ func (consortium *testConsortium) trainTable(
 }
 
 func buildTable(values []float64) []byte { return buildFile(nil, newF32("table", values...)) }
+
+// disableF32Digits gives the small F32 tensors of a test the encoding of large ones.
+func disableF32Digits(t *testing.T) {
+	original := digitClasses
+	digitClasses[1].maxElementCount = 0
+	t.Cleanup(func() { digitClasses = original })
+}

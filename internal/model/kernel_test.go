@@ -14,6 +14,7 @@ import (
 
 // F64 tensors take the general path, so the same values in F64 are the reference for the F32 kernels.
 func TestFusedKernelsMatchGeneralPath(t *testing.T) {
+	disableF32Digits(t)
 	rapid.Check(t, func(t *rapid.T) {
 		globalValue := float64(rapid.Float32Range(-100, 100).Draw(t, "global"))
 		sum := rapid.Int32().Draw(t, "sum")

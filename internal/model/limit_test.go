@@ -79,6 +79,7 @@ func TestMedianLevelIsWeightedAndIgnoresUnchangedTensors(t *testing.T) {
 
 // One step of SGD changes a few rows of a pretrained embedding by 10⁻⁴ of their values.
 func TestFirstLimitResolvesASmallStepOfALargeTensor(t *testing.T) {
+	disableF32Digits(t)
 	values := slices.Repeat([]float64{-20, 20}, 2<<20)
 	manifest, global := inferModel(buildFile(nil, newF32("embedding", values...)))
 	for index := range 10_000 {
@@ -92,6 +93,7 @@ func TestFirstLimitResolvesASmallStepOfALargeTensor(t *testing.T) {
 
 // The first tensor has differences of 10⁹, and shares its level with the last one.
 func TestTensorThatSharesAHugeLevelKeepsItsResolution(t *testing.T) {
+	disableF32Digits(t)
 	buildModel := func(variance, weight float64) []byte {
 		tensors := []safetensors.Tensor{newF32("0", variance)}
 		for index := 1; index < maxLevelCount; index++ {

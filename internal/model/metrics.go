@@ -17,7 +17,8 @@ const (
 	// MetricKeyPrefix and a metric's name form the metadata key under which a trained file reports its value.
 	MetricKeyPrefix = "fedledger.metric."
 	// MaxUpdateLength is the largest result of GetUpdateLength.
-	MaxUpdateLength = MaxParameterCount + lowDigitCount*maxDigitElementCount + MaxMetricCount*coordinatesPerMetric
+	MaxUpdateLength = MaxParameterCount + lowDigitCount*(maxF64DigitElementCount+maxF32DigitElementCount) +
+		MaxMetricCount*coordinatesPerMetric
 
 	coordinatesPerMetric = 3 * tallyLength
 
@@ -65,8 +66,7 @@ type MetricMean struct {
 
 // GetUpdateLength returns the number of integers in an update or an aggregate with metrics.
 func (manifest *Manifest) GetUpdateLength(metrics []Metric) int {
-	_, digitElementCount := manifest.listDigitOffsets()
-	return manifest.CountParameters() + lowDigitCount*digitElementCount + coordinatesPerMetric*len(metrics)
+	return manifest.CountParameters() + manifest.countLowDigits() + coordinatesPerMetric*len(metrics)
 }
 
 // getWeightNoise returns the largest relative change of a report's weight.

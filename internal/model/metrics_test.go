@@ -17,7 +17,7 @@ func TestMetricsAreClampedToTheirRange(t *testing.T) {
 		trained := buildFile(map[string]string{MetricKeyPrefix + "loss": text}, newF32("weight", 5))
 		update := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
 		_, err = manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, 1}, rand.NewChaCha8([32]byte{}))
-		return SumMetrics(update[1:]), err
+		return SumMetrics(update[manifest.GetUpdateLength(nil):]), err
 	}
 	for text, expected := range map[string]float64{"1.25": 1.25, "-3": 0, "9": 4, "1e999": 4, "inf": 4} {
 		mean := encoding.DecodeMetrics(requireValue(encodeLoss(text)), Weight{1, 1})[0]
@@ -50,7 +50,7 @@ func sumReports(encoding Encoding, reportCount int, random *rand.ChaCha8) []int3
 			aggregate[index] += value
 		}
 	}
-	return aggregate[1:]
+	return aggregate[manifest.GetUpdateLength(nil):]
 }
 
 // The reports are equal, so the factors on their weights cancel, and only the rounding to votes remains.
@@ -128,7 +128,7 @@ func TestMeanIsExactIfAllReportAndTheExactTallyIsInvalidOtherwise(t *testing.T) 
 				aggregate[index] += value
 			}
 		}
-		return SumMetrics(aggregate[1:])
+		return SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
 	}
 	for range 20 {
 		mean := encoding.DecodeMetrics(sumMetrics("0.1", "0.9", "0.5", "1"), Weight{10, 10})[0]

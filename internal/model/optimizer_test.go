@@ -54,6 +54,7 @@ func TestOptimizersGiveTheSameBitsEverywhere(t *testing.T) {
 }
 
 func TestMomentumAppliesToWeightsAndNotToStatistics(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil,
 		newF32("a", 0), newF32("b.running_mean", 0), newF32("b.running_var", 1), newF32("c", 0)))
 	aggregate := []int32{1 << 22, 1 << 22, -1 << 22, -1 << 23}
@@ -73,6 +74,7 @@ func TestMomentumAppliesToWeightsAndNotToStatistics(t *testing.T) {
 }
 
 func TestOptimizersKeepTheModelFinite(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newTensor("weight", safetensors.F16, 60000, -60000, 0)))
 	for _, algorithm := range []Algorithm{FedAvgM, FedAdam} {
 		optimizer := Optimizer{Algorithm: algorithm, LearningRate: 1e3, Momentum: 0.99999, Tau: 1e-12}

@@ -46,13 +46,13 @@ func (update *update) roundChunk(destination []int32, chunk chunk, source *prg.W
 	// meanUnit is the change of the roster's mean for one integer unit.
 	meanUnit := tensor.limit / float64(update.budgets.scale)
 	tensor.forEachTile(chunk.start, chunk.end, func(start int, differences, trained []float64) {
+		if tensor.elementLimits.areUnequal() {
+			tensor.elementLimits.scaleToTensorLimit(differences, trained)
+		}
 		if digits := tensor.digits; digits.arePresent() {
 			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), differences, factor,
 				!tensor.hasNegativeValue, source)
 			return
-		}
-		if tensor.elementLimits.areUnequal() {
-			tensor.elementLimits.scaleToTensorLimit(differences, trained)
 		}
 		words := source.DrawWords(len(differences))
 		roundProducts(integers[start:], differences, words, factor)

@@ -11,6 +11,7 @@ import (
 
 // The tensors are a pretrained layer with a tiny step, a new layer, and the cluster sizes of a vector quantizer.
 func TestErrorOfEachTensorFollowsItsOwnDifferences(t *testing.T) {
+	disableF32Digits(t)
 	initialValues := []float64{0.3, 0, 0}
 	steps := []float64{1e-5, -0.005, 250}
 	buildModel := func(stepCount float64) []byte {
@@ -51,6 +52,7 @@ func TestErrorOfEachTensorFollowsItsOwnDifferences(t *testing.T) {
 
 // The variances have no telling name. In each round, a third of them falls to a tenth and a third grows by half.
 func TestUnnamedVariancesKeepTheirSignAndScale(t *testing.T) {
+	disableF32Digits(t)
 	for _, memberCount := range []int{4, 2400} {
 		var initial []float64
 		for index := range 63 {

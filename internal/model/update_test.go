@@ -63,6 +63,7 @@ func TestKeptTensorIgnoresTheTrainedValue(t *testing.T) {
 }
 
 func TestEncodeUpdateNamesCause(t *testing.T) {
+	disableF32Digits(t)
 	step := newCounter("step", 0)
 	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 1), step))
 	encoding := newPlainEncoding(1, 2)
@@ -95,6 +96,7 @@ func TestEncodeUpdateNamesCause(t *testing.T) {
 }
 
 func TestApplyAggregateKeepsGlobal(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("a", 0, 1)))
 	original := slices.Clone(global)
 	for name, test := range map[string]struct {
@@ -148,13 +150,14 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	}
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "efa1747c8fc4039b0eb3aa350f84cc179e85d47e51bcf5049ce8447d735e8f22"
+	const expected = "16af3c6412234e4bed75bd5a259eb10718f18a4754df9ed967d0bfff2cfb50ee"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
 }
 
 func TestReportUpdate(t *testing.T) {
+	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("a", 1, 1, 1), newF32("empty"), newF32("frozen", 2)))
 	trained := buildFile(nil, newF32("a", -2.125, 101, math.NaN()), newF32("empty"), newF32("frozen", 2))
 	actual, _, err := manifest.ReportUpdate(global, trained, newPlainEncoding(8, 2), Weight{1, 1 << 23})

@@ -12,7 +12,6 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/testing/fedavg"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 const (
@@ -73,7 +72,6 @@ func TestEachKindOfModelIsAsAccurateAsWithPlainAveraging(t *testing.T) {
 	}
 }
 
-// Only F64 tensors have digits.
 func TestF32TensorsOverManyDecadesAreAsAccurateAsWithPlainAveraging(t *testing.T) {
 	for _, kind := range []modelKind{
 		newGaussianKind("covariance over nine decades", formPooled, measurements{decadeCount: 4.5}),
@@ -82,8 +80,9 @@ func TestF32TensorsOverManyDecadesAreAsAccurateAsWithPlainAveraging(t *testing.T
 	} {
 		t.Run(kind.name, func(t *testing.T) {
 			kind.dtype = safetensors.F32
-			knownissue.ExpectFailure(t, "the unit of an F32 tensor follows its largest differences",
-				func() error { return kind.compareWithPlainAveraging(t) })
+			if err := kind.compareWithPlainAveraging(t); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
