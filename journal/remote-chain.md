@@ -54,6 +54,7 @@ Each run passed the independent output checker. Other jobs shared the machine, s
 | Spread over 50 s | 0, 0, 0 |
 | Burst on 2 cores | 0, 0, 0 |
 | 60 × 40 with 500,000 parameters and 19 silent | 0, 0, 0 |
+| 16 × 12 spread over 50 s, two mask layers, 5 killed during check-in | 0; the kept slots delayed receipts by up to 41 s |
 
 These runs include the rule that gateways say when they are drained, and the parts were not measured alone on processes. In virtual time, the mutation that removes only the rationing loses credit.
 

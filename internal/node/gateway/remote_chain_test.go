@@ -36,20 +36,14 @@ func interleave(hospitals [][]*nodetest.Workstation) (workstations []*nodetest.W
 	return workstations
 }
 
-// spreadRequests calls send for each of workstations at equal intervals, until just before remaining has passed.
-func spreadRequests(
-	cluster *nodetest.Cluster, workstations []*nodetest.Workstation, remaining time.Duration,
-	send func(*nodetest.Workstation, *nodetest.Validator),
-) {
+// spreadUploads starts the uploads of workstations at equal intervals, until just before the deadline.
+func spreadUploads(cluster *nodetest.Cluster, workstations []*nodetest.Workstation) {
+	remaining := cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining
 	interval := (remaining - 10*nodetest.Latency) / time.Duration(len(workstations))
 	for _, workstation := range workstations {
 		cluster.RunFor(interval)
-		send(workstation, cluster.Validators[0])
+		workstation.StartUpload(cluster.Validators[0])
 	}
-}
-
-func getRemainingTime(cluster *nodetest.Cluster) time.Duration {
-	return cluster.Workstations[0].FetchRoster(cluster.Validators[0]).Remaining
 }
 
 func TestRemoteHospitalsShareOneBatch(t *testing.T) {
@@ -76,7 +70,7 @@ func TestRemoteUploadsUpToTheDeadlineAreCredited(t *testing.T) {
 			cluster.Upload(slices.Concat(hospitals[0], hospitals[5], hospitals[6])...)
 			// The last workstation never uploads, so the gateway cannot know which one is the last.
 			remotes := interleave(hospitals[1:5])[:31]
-			spreadRequests(cluster, remotes, getRemainingTime(cluster), (*nodetest.Workstation).StartUpload)
+			spreadUploads(cluster, remotes)
 			cluster.RequireSuccess(remotes...)
 			cluster.RequirePublished(slices.Concat(hospitals[0], hospitals[5], hospitals[6], remotes)...)
 		})
@@ -93,8 +87,18 @@ func TestRemoteCheckInsUpToTheDeadlineAreAdmitted(t *testing.T) {
 		remote.Prepare(remote.Home)
 	}
 	cluster.CheckIn(cluster.Workstations[:8]...)
-	spreadRequests(cluster, remotes, timeout-time.Second, (*nodetest.Workstation).StartCheckIn)
+	// The pause after each pair asks for a group, and there are more pairs than slots.
+	for pair := range slices.Chunk(remotes, 2) {
+		cluster.RunFor((timeout - time.Second) / 24)
+		for _, remote := range pair {
+			remote.StartCheckIn(cluster.Validators[0])
+		}
+	}
+	lastSentAt := cluster.GetTime()
 	cluster.RequireSuccess(remotes...)
+	if delay := cluster.GetTime().Sub(lastSentAt); delay > 1500*time.Millisecond {
+		t.Errorf("the last check-in took %v, expected its group at the deadline and at most 1.5s", delay)
+	}
 }
 
 // Single updates take every slot that accrues. Those at the deadline have more of the weight than one batch may hold.
@@ -106,7 +110,7 @@ func TestRemoteBatchesSplitAtTheirBudgetAtTheDeadline(t *testing.T) {
 	cluster, hospitals := startLargePhase(t, 10, 10, setSubmitTimeout(2*time.Minute), nodetest.InvestigateEveryRound)
 	cluster.Upload(hospitals[0]...)
 	remotes := interleave(hospitals[1:])[:89]
-	spreadRequests(cluster, remotes[:earlyCount], getRemainingTime(cluster), (*nodetest.Workstation).StartUpload)
+	spreadUploads(cluster, remotes[:earlyCount])
 	for _, remote := range remotes[earlyCount:] {
 		remote.StartUpload(cluster.Validators[0])
 	}

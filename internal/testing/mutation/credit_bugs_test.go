@@ -4,7 +4,7 @@ package mutation
 var creditBugs = []bug{{
 	name: "sealing ignores the deadline", file: "node/gateway/sealing_rule.go",
 	original: "if rule.isDue || ", replacement: "if ",
-	detectors: []string{"node/gateway.TestSealingRule"},
+	detectors: []string{"node/gateway.TestRemoteCheckInsUpToTheDeadlineAreAdmitted"},
 }, {
 	name: "sealing spends the last slot", file: "node/gateway/sealing_rule.go",
 	original: "time.Duration(rule.freeSlotCount-1))", replacement: "time.Duration(rule.freeSlotCount))",
