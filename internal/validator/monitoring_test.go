@@ -25,7 +25,10 @@ func startConsortiumAfterRound(t *testing.T) (consortium *testConsortium, metric
 		if index == 0 {
 			hospital.StandbyAddress = standbyPorts.Addresses[0]
 		}
-	}, func(settings *membership.Settings) { settings.Metrics = "accuracy:0:1" })
+	}, func(settings *membership.Settings) {
+		settings.Metrics = "accuracy:0:1"
+		settings.NormLimit = 64 // The adaptive limit of a model of zeros would repeat round 1.
+	})
 	consortium.startValidators(t)
 	consortium.runRound(t)
 	for deadline := time.Now().Add(testTimeout); !strings.Contains(metrics,

@@ -65,7 +65,9 @@ def test_socket_trainers_average_a_model(model_path: Path, tmp_path: Path) -> No
     assert [record["outcome"] for record in json.loads(status)["rounds"]] == ["finalized"] * 2
     for name, actual in safetensors.numpy.load_file(tmp_path / "trained").items():
         assert actual.shape == MODEL[name].shape
-        np.testing.assert_array_equal(actual, MODEL[name] + (0 if name == "counter" else 2 * 7 / 8), strict=True)
+        expected = MODEL[name] + (0 if name == "counter" else 2 * 7 / 8)
+        # Only the digits of F64 resolve a rounding error below the dtype's own.
+        np.testing.assert_allclose(actual, expected, rtol=1e-12 if actual.dtype == np.float64 else 0, strict=True)
 
 
 def test_refusal_reaches_the_trainer(model_path: Path) -> None:

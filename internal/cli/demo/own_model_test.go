@@ -2,9 +2,9 @@ package demo_test
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -48,7 +48,7 @@ func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	actual := make([]float64, 1)
-	if safetensors.F64.DecodeFloats(actual, file.Tensors[0].Data); !slices.Equal(actual, []float64{7.0 / 8}) {
+	if safetensors.F64.DecodeFloats(actual, file.Tensors[0].Data); math.Abs(actual[0]-7.0/8) > 1e-12 {
 		t.Errorf("the trained weight is %v, expected 7/8", actual)
 	}
 }

@@ -106,13 +106,13 @@ def check_round(result: Any, applied_count: int, specs: list[Any], levels: Any) 
 
 def test_flower_client_matches_central_training() -> None:
     evaluation = train_example("breast_cancer", 5, ["fedledger-flower", "client:app"])
-    assert evaluation["accuracy"] >= evaluation["central_accuracy"] - 0.02
+    assert evaluation["accuracy"] >= evaluation["central_accuracy"] - 0.005
 
 
 def test_pytorch_network_learns_to_detect_lesions() -> None:
     evaluation = train_example("scans", 4, ["python", "train.py"])
     assert 4_500_000 < evaluation["parameter_count"] < 5_500_000
-    assert evaluation["accuracy"] > 0.9
+    assert evaluation["accuracy"] > 0.98
 
 
 @pytest.mark.parametrize("source", ["wheel", "git"])

@@ -59,7 +59,7 @@ def test_example_learns_and_stops_at_its_budget(example: Any) -> None:
     subprocess.run(["fedledger", "demo", *flags, "--", sys.executable, EXAMPLE / "train.py"], check=True)
     evaluation = json.loads(subprocess.check_output([sys.executable, EXAMPLE / "evaluate.py", "trained"]))
     print(evaluation)
-    assert evaluation["accuracy"] > 0.85
+    assert evaluation["accuracy"] > 0.93
     task = create_task(Path("model"), Path("update"), state_directory=Path("consortium/workstations/0/trainer"))
     with pytest.raises(RuntimeError, match="above --max-epsilon 1"):
         example.train_round(task, example.generate_patients(100, seed=0), max_epsilon=1)

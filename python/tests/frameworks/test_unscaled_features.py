@@ -24,7 +24,8 @@ def test_small_coefficients_converge_from_a_random_start(tmp_path: Path) -> None
     flags = ["--model=model", "--output=trained", "--rounds=3", "--directory=consortium"]
     subprocess.run(["fedledger", "demo", *flags, "--", sys.executable, __file__], check=True, cwd=tmp_path)
     errors = (fedledger.load_arrays(tmp_path / "trained")["weight"] - expected) / UNITS
-    assert errors.std() < 0.015
+    # The mean of four sites has a deviation of 0.0125, and its estimate from 1,200 values one of 0.00026.
+    assert errors.std() < 0.014
 
 
 if __name__ == "__main__":
