@@ -102,7 +102,8 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 func TestDigitsFitTheBudgetOfTheLightestMember(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, test := range []struct{ elementCount, memberCount, expectedBitCount int }{
-		{1, 4, 9}, {81, 2400, 5}, {maxF64DigitElementCount, 4, 9}, {10_000, 2400, 0}, {maxF64DigitElementCount + 1, 4, 0},
+		{1, 4, 9}, {81, 2400, 5}, {maxF64DigitElementCount, 4, 9}, {10_000, 2400, 0},
+		{maxF64DigitElementCount + 1, 4, 0},
 	} {
 		manifest, global := inferModel(buildF64(make([]float64, test.elementCount)...))
 		trained := buildF64(slices.Repeat([]float64{1e-9}, test.elementCount)...)
