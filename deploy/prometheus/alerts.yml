@@ -169,6 +169,15 @@ groups:
           summary: This hospital is suspended, so it earns nothing.
           fix: Remove the cause, then run 'fedledger governance propose resume-hospital NAME'.
 
+      # The ledger expects nothing of such a hospital, so no rule about lost credit fires.
+      - alert: FedledgerPrivacyPolicy
+        expr: fedledger_own_privacy_obstacle == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The privacy policy is undecided, or this hospital has not accepted it, so it earns nothing.
+          fix: Run 'fedledger doctor', which states the cause and the command that ends it.
+
       - alert: FedledgerApprovalRequested
         expr: fedledger_proposals_awaiting_approval > 0
         for: 10m

@@ -111,6 +111,8 @@ tests:
       - {series: 'fedledger_own_recent_outcomes{instance="restarted", state="credited"}', values: 3x40}
       - {series: 'fedledger_own_recent_outcomes{instance="restarted", state="absent"}', values: 1x40}
       - {series: 'fedledger_paused{instance="restarted"}', values: 0x40}
+      - {series: 'fedledger_own_privacy_obstacle{instance="healthy"}', values: 0x40}
+      - {series: 'fedledger_own_privacy_obstacle{instance="refusing"}', values: 1x40}
       - {series: 'fedledger_own_suspended{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_own_suspended{instance="suspended"}', values: 1x40}
       - {series: 'fedledger_proposals_awaiting_approval{instance="healthy"}', values: 0x40}
@@ -146,6 +148,7 @@ tests:
           - {labels: '{alertname="FedledgerWorkstationLosingCredit", instance="losing"}', value: 1}
           - {labels: '{alertname="FedledgerCreditLow", instance="intermittent"}', value: 1}
           - {labels: '{alertname="FedledgerSuspended", instance="suspended"}', value: 1}
+          - {labels: '{alertname="FedledgerPrivacyPolicy", instance="refusing"}', value: 1}
           - {labels: '{alertname="FedledgerApprovalRequested", instance="proposal"}', value: 1}
     alert_rule_test:
       - alertname: FedledgerWorkstationLosingCredit

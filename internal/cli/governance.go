@@ -103,7 +103,9 @@ type proposalDescription struct {
 	// Privacy states the policy under which the ledger trains if an open proposal is applied.
 	Privacy string `json:"privacy,omitzero"`
 	// Exposure states whose updates an open proposal can expose.
-	Exposure string `json:"exposure,omitzero"`
+	Exposure   string `json:"exposure,omitzero"`
+	// Acceptance states what the hospital would newly accept by approving it.
+	Acceptance string `json:"acceptance,omitzero"`
 	// ManifestDifferences compares the manifest of an open proposal with the current one.
 	ManifestDifferences []string `json:"manifest_differences,omitzero"`
 }
@@ -124,6 +126,7 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 	}
 	if proposal.Round == 0 {
 		description.Exposure = describeExposure(&proposal.Change, &overview.Settings)
+		description.Acceptance = describeAcceptance(&proposal.Change, overview.Acceptance.Policy)
 	}
 	if manifest := proposal.Change.Manifest; manifest != nil {
 		description.ManifestDifferences = manifest.ListDifferences(overview.Manifest)
@@ -134,8 +137,10 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		if description.Privacy != "" {
 			fmt.Fprintf(table, "privacy\t%s\n", description.Privacy)
 		}
-		if description.Exposure != "" {
-			fmt.Fprintf(table, "warning\t%s\n", description.Exposure)
+		for _, warning := range []string{description.Exposure, description.Acceptance} {
+			if warning != "" {
+				fmt.Fprintf(table, "warning\t%s\n", warning)
+			}
 		}
 		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
 			writeProposedSampleQuota(table, &proposal.Change, overview)

@@ -106,6 +106,17 @@ func describeExposure(change *governance.Change, settings *membership.Settings) 
 		listMissingNames(current, proposed), listMissingNames(proposed, current), consequence)
 }
 
+// describeAcceptance returns what an approval of change signs beyond accepted, or "". A change can also restate the
+// current policy beside another setting.
+func describeAcceptance(change *governance.Change, accepted membership.Policy) string {
+	policy, isSet := change.GetPolicy()
+	if !isSet || accepted.Covers(policy) {
+		return ""
+	}
+	return fmt.Sprintf("by approving, this hospital accepts privacy=%s as proposed, which it has not accepted so far",
+		policy.Privacy)
+}
+
 func listMissingNames(names, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
 }

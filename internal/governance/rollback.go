@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -52,6 +53,10 @@ func (executor *Executor) checkRollback(change *Change) error {
 }
 
 func (change *Change) applyRollback(members *membership.Membership) error {
+	if _, setsPolicy := change.GetPolicy(); setsPolicy {
+		// Its approvers would accept the policy for their hospitals.
+		return errors.New("a rollback sets privacy or cohort, expected a settings proposal for those")
+	}
 	if change.Manifest != nil {
 		members.Manifest = *change.Manifest
 	}

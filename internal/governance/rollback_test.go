@@ -25,6 +25,9 @@ func TestRollbackNeedsARetainedModelWithItsOwnManifest(t *testing.T) {
 	}
 	wrongManifest.ManifestDigest = wire.HashBytes(wire.Encode(otherManifest))
 	ledger.requireRefused(0, newProposeAction(wrongManifest), "has no retained model")
+	withPolicy := valid
+	withPolicy.Settings = map[string]string{"server_optimizer": "fedavg", "privacy": "exact"}
+	ledger.requireRefused(0, newProposeAction(withPolicy), "a rollback sets privacy")
 	missingManifest := valid
 	missingManifest.Manifest = nil
 	ledger.requireRefused(0, newProposeAction(missingManifest), "a rollback that carries none")

@@ -55,6 +55,9 @@ for name in west clinic; do
   expect_output 'privacy .*accept-privacy exact' fedledger validator status --directory $name
   expect_failure 'privacy .*accept-privacy exact' fedledger doctor --directory $name
 done
+id=$(get_field id fedledger governance propose settings privacy=exact retained_rounds=32 --directory north)
+expect_output 'warning +by approving, this hospital accepts privacy=exact' fedledger governance show "$id" --directory west
+if fedledger governance show "$id" --directory south | grep warning; then exit 1; fi
 audit_log
 if awk -F '[:,]' -v first="$first_round" '/"contribution".*(west|clinic)-ct/ && $4 >= first' log/entries.jsonl | grep .; then
   exit 1

@@ -169,12 +169,43 @@ func TestCohortReleasesNoRoundWithoutTheVictim(t *testing.T) {
 	}
 }
 
+func (consortium *differencing) applySettings(settings map[string]string) {
+	consortium.ApproveChange(governance.Change{Kind: governance.SetSettings, Settings: settings})
+	consortium.RunFor(nodetest.PhaseTimeout)
+}
+
+// The faulty hospital unmasks the aggregate of a skipped round too, so that round must freeze the weights.
+func TestSkippedFirstRoundFreezesTheWeights(t *testing.T) {
+	consortium := newDifferencing(t, membership.PrivacyCohort)
+	faulty := consortium.Workstations[0]
+	consortium.checkIn(consortium.Workstations)
+	global := consortium.fetchModel(faulty.Opening.Model)
+	var firstWeight uint64
+	for _, workstation := range consortium.Workstations[1:] {
+		firstWeight = consortium.maskUpdate(workstation, global)
+	}
+	// Mask checks the norm at once but masks lazily, so the buffer is filled in between.
+	_, _, err := faulty.Participation.VerifyRoster(faulty.FetchRoster(faulty.Home))
+	consortium.RequireNoError(err)
+	buffer := make([]int32, faulty.Opening.GetUpdateLength())
+	faulty.Update, err = faulty.Participation.Mask(buffer)
+	consortium.RequireNoError(err)
+	buffer[0] = 3 << 28
+	consortium.Upload(consortium.Workstations...)
+	if result := consortium.WaitForResult(faulty); result.Outcome != auditlog.OutcomePublished || result.IsModelApplied {
+		t.Fatalf("the first round has result %+v, expected a skipped one", result)
+	}
+	consortium.sampleCounts[0] = nodetest.SampleCount
+	consortium.checkIn(consortium.Workstations)
+	if weight := consortium.maskUpdate(consortium.Workstations[victimID], global); weight != firstWeight {
+		t.Errorf("the victim's weight is %d, expected %d as in the skipped round", weight, firstWeight)
+	}
+}
+
 // The victim's 10 samples are capped at 4 times the third largest count, which the faulty one moves from 1 to 2.
 func TestCohortFreezesTheWeightCap(t *testing.T) {
 	setCohort := func(consortium *differencing, count int) {
-		settings := map[string]string{"cohort": membership.FormatCohort(listCohortNames(count))}
-		consortium.ApproveChange(governance.Change{Kind: governance.SetSettings, Settings: settings})
-		consortium.RunFor(nodetest.PhaseTimeout)
+		consortium.applySettings(map[string]string{"cohort": membership.FormatCohort(listCohortNames(count))})
 	}
 	measureAttack := func(privacy membership.Privacy, betweenRounds func(*differencing)) float64 {
 		consortium := newDifferencing(t, privacy)
@@ -197,6 +228,25 @@ func TestCohortFreezesTheWeightCap(t *testing.T) {
 		"a vote for another cohort and back": func(consortium *differencing) {
 			setCohort(consortium, 3)
 			setCohort(consortium, 4)
+		},
+		"a vote for exact and back": func(consortium *differencing) {
+			consortium.applySettings(map[string]string{"privacy": "exact"})
+			consortium.applySettings(map[string]string{
+				"privacy": "cohort", "cohort": membership.FormatCohort(listCohortNames(4)),
+			})
+		},
+		"a new cap ratio, limit and mask layer": func(consortium *differencing) {
+			consortium.applySettings(map[string]string{"weight_cap_ratio": "9", "norm_limit": "2", "mask_layer_count": "2"})
+		},
+		"a return to an earlier model": func(consortium *differencing) {
+			consortium.ReplaceModel(consortium.fetchModel(consortium.Workstations[0].Opening.Model))
+		},
+		"a suspension": func(consortium *differencing) {
+			name := consortium.Genesis.Membership.Hospitals[0].Name
+			for _, kind := range []governance.Kind{governance.SuspendHospital, governance.ResumeHospital} {
+				consortium.ApproveChange(governance.Change{Kind: kind, Name: name})
+				consortium.RunFor(nodetest.PhaseTimeout)
+			}
 		},
 	} {
 		cosine := measureAttack(membership.PrivacyCohort, betweenRounds)

@@ -27,6 +27,13 @@ func TestMetricsCountConsecutiveRounds(t *testing.T) {
 		"fedledger_consecutive_low_participation_rounds 3", "fedledger_consecutive_standby_rounds 1")
 }
 
+func TestMetricsShowAPrivacyObstacle(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	ledger.requireMetrics(t, "fedledger_own_privacy_obstacle 0")
+	ledger.status.PrivacyObstacle = "the privacy policy is undecided"
+	ledger.requireMetrics(t, "fedledger_own_privacy_obstacle 1")
+}
+
 func TestStartTimeIsNotDerivedFromTheBootTime(t *testing.T) {
 	expected := float64(processStartTime.UnixMilli()) / 1000
 	newTestLedger(t, 4).requireMetrics(t, fmt.Sprint("process_start_time_seconds ", expected))

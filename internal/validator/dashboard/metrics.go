@@ -79,6 +79,8 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 		sink.addFindingMetrics(collector.recentRounds)
 	}
 	sink.addOwnHospitalMetrics(collector.own)
+	sink.addGauge("own_privacy_obstacle", "1 if the privacy policy keeps this hospital's workstations out of rounds.",
+		convertBool(collector.Status.PrivacyObstacle != ""))
 	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.Log.CountMissing()))
