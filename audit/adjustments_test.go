@@ -12,7 +12,9 @@ func writeAdjustedRound(weightCap, weight uint32, result auditlog.RoundResult, s
 	genesis := newTestGenesis(3)
 	genesis.parsed.Version = firstCountingProtocol
 	log := newTestLog(genesis)
-	log.appendEntry(auditlog.Roster{Header: log.newHeader(auditlog.TypeRoster), WorkstationCount: 3, WeightCap: weightCap})
+	log.appendEntry(auditlog.Roster{
+		Header: log.newHeader(auditlog.TypeRoster), WorkstationCount: 3, WeightCap: weightCap,
+	})
 	for index := range 3 {
 		key := deriveKey(getWorkstationName(index))
 		entry := log.newContribution(getWorkstationName(index), getHospitalName(index), key)
@@ -36,15 +38,16 @@ func TestCountsOfClippedUpdatesAndChangedWeightsAreVerified(t *testing.T) {
 		log           *testLog
 		expectedError string
 	}{
-		"repeated":        {writeAdjustedRound(100, 0, result{ClippedCount: 2, IsRepeated: true}, 2), ""},
-		"capped":          {writeAdjustedRound(99, 99, result{ClippedCount: 2, WeightCappedCount: 3}, 2), ""},
-		"raised":          {writeAdjustedRound(200, 101, result{ClippedCount: 2, WeightRaisedCount: 3}, 2), ""},
-		"hidden clipping": {writeAdjustedRound(100, 0, result{ClippedCount: 1}, 2), "but has [2 0 0]"},
-		"hidden cap":      {writeAdjustedRound(99, 99, result{ClippedCount: 2}, 2), "but has [2 3 0]"},
-		"false floor":     {writeAdjustedRound(100, 0, result{ClippedCount: 2, WeightRaisedCount: 1}, 2), "states [2 0 1]"},
-		"ignored cap":     {writeAdjustedRound(99, 0, result{ClippedCount: 2}, 2), "weight_cap of 99"},
-		"removed flag":    {writeAdjustedRound(100, 0, result{ClippedCount: 1}, 1), "the signature is not by"},
-		"added flag":      {writeAdjustedRound(100, 0, result{ClippedCount: 3}, 3), "the signature is not by"},
+		"repeated":   {writeAdjustedRound(100, 0, result{ClippedCount: 2, IsRepeated: true}, 2), ""},
+		"capped":     {writeAdjustedRound(99, 99, result{ClippedCount: 2, WeightCappedCount: 3}, 2), ""},
+		"raised":     {writeAdjustedRound(200, 101, result{ClippedCount: 2, WeightRaisedCount: 3}, 2), ""},
+		"low count":  {writeAdjustedRound(100, 0, result{ClippedCount: 1}, 2), "but has [2 0 0]"},
+		"hidden cap": {writeAdjustedRound(99, 99, result{ClippedCount: 2}, 2), "but has [2 3 0]"},
+		"false floor": {writeAdjustedRound(100, 0, result{ClippedCount: 2, WeightRaisedCount: 1}, 2),
+			"states [2 0 1]"},
+		"ignored cap":  {writeAdjustedRound(99, 0, result{ClippedCount: 2}, 2), "weight_cap of 99"},
+		"removed flag": {writeAdjustedRound(100, 0, result{ClippedCount: 1}, 1), "the signature is not by"},
+		"added flag":   {writeAdjustedRound(100, 0, result{ClippedCount: 3}, 3), "the signature is not by"},
 		"repeated after a release": {
 			writeAdjustedRound(100, 0, result{ClippedCount: 2, IsRepeated: true, Outcome: auditlog.OutcomeFailed}, 2),
 			"is repeated with outcome",

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/workstation"
@@ -13,7 +14,18 @@ import (
 
 // newAdaptiveCluster starts a cluster whose first norm limit is 2.
 func newAdaptiveCluster(t *testing.T) *testCluster {
-	return newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) { settings.NormLimit = 0 })
+	return newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+		settings.NormLimit = 0
+	})
+}
+
+func (cluster *testCluster) fetchFirstTasks() (clients []*socketClient) {
+	for index := range hospitalCount {
+		cluster.startAgent(index)
+		clients = append(clients, cluster.newSocketClient(index))
+		clients[index].requireTask(cluster.t, 1)
+	}
+	return clients
 }
 
 func (cluster *testCluster) requireWeights(round uint64, expected ...float64) {
@@ -32,12 +44,7 @@ func (cluster *testCluster) requireWeights(round uint64, expected ...float64) {
 func TestRepeatedRoundAppliesTheSameUpdatesWithoutATask(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newAdaptiveCluster(t)
-		var clients []*socketClient
-		for index := range hospitalCount {
-			cluster.startAgent(index)
-			clients = append(clients, cluster.newSocketClient(index))
-			clients[index].requireTask(t, 1)
-		}
+		clients := cluster.fetchFirstTasks()
 		for index, client := range clients {
 			client.requireOutcome(t, 1, encodeModel("", 100, float64(10*index)), workstation.OutcomeFinalized)
 		}
@@ -48,8 +55,10 @@ func TestRepeatedRoundAppliesTheSameUpdatesWithoutATask(t *testing.T) {
 			}
 			first := cluster.waitForRecord(index, 1, workstation.OutcomeFinalized, "")
 			second := cluster.waitForRecord(index, 2, workstation.OutcomeFinalized, "")
-			if !first.Result.IsRepeated || first.Result.ClippedCount != hospitalCount || second.Result.ClippedCount != 0 {
-				t.Errorf("the results are %+v and %+v, expected clipping only in the first", first.Result, second.Result)
+			if !first.Result.IsRepeated || first.Result.ClippedCount != hospitalCount ||
+				second.Result.ClippedCount != 0 {
+				t.Errorf("the results are %+v and %+v, expected clipping only in the first", first.Result,
+					second.Result)
 			}
 		}
 		cluster.requireWeights(3, 100, 15)
@@ -83,12 +92,7 @@ func TestRepeatedLastRoundIsAppliedBeforeTheAgentExits(t *testing.T) {
 func TestUpdateThatMissedARepeatedRoundIsNotSubmittedAgain(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newAdaptiveCluster(t)
-		var clients []*socketClient
-		for index := range hospitalCount {
-			cluster.startAgent(index)
-			clients = append(clients, cluster.newSocketClient(index))
-			clients[index].requireTask(t, 1)
-		}
+		clients := cluster.fetchFirstTasks()
 		for _, client := range clients[1:] {
 			client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized)
 		}
@@ -97,5 +101,23 @@ func TestUpdateThatMissedARepeatedRoundIsNotSubmittedAgain(t *testing.T) {
 		clients[0].requireTask(t, 2)
 		clients[0].requireOutcome(t, 2, encodeModel("", 100, 40), workstation.OutcomeFinalized)
 		cluster.requireWeights(3, 100, 10)
+	})
+}
+
+func TestChangedConfigurationReplacesTheHeldUpdateWithAWarning(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		clients := cluster.fetchFirstTasks()
+		for _, client := range clients[:3] {
+			client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized)
+		}
+		// The round waits for the last trainer until its deadline, and the change applies at its end.
+		cluster.applyChange(governance.Change{
+			Kind: governance.SetConfiguration, Settings: map[string]string{"rate": "2"},
+		})
+		if header := clients[0].requireTask(t, 2); header.Get("Fedledger-Configuration") != `{"rate":2}` {
+			t.Errorf("the task has the header %v, expected the new configuration", header)
+		}
+		cluster.waitForLog(0, "the update of a repeated round was never applied")
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
-var errLimitsTooSmall = errors.New("the norm limits were too small for most updates, and the next round has larger ones")
+var errLimitsTooSmall = errors.New("the limits were too small for most updates, so the next round has larger ones")
 
 // repeatRound aborts a round for which decideNormLevels has raised the limits.
 func (state *State) repeatRound() {

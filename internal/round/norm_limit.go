@@ -90,7 +90,8 @@ func (state *State) decideNormLevels() (isRepeated bool) {
 // recordNoticeReport keeps the levels in the first dropout notice of each author, which count before protocol 5.
 func (state *State) recordNoticeReport(payload *protocol.Payload) {
 	if _, isRecorded := state.noticeReports[payload.Author]; !isRecorded {
-		state.noticeReports[payload.Author] = HospitalReport{Levels: decodeValidated[protocol.Notice](payload).NormLevels}
+		notice := decodeValidated[protocol.Notice](payload)
+		state.noticeReports[payload.Author] = HospitalReport{Levels: notice.NormLevels}
 	}
 }
 

@@ -97,7 +97,8 @@ func TestRepetitionsEndWithLimitsThatFit(t *testing.T) {
 			next, isRepeated = DecideNormLevels(manifest, levels, reports, faultLimit+1)
 			median := slices.Sorted(slices.Values(honest))[faultLimit]
 			if isRepeated && count == maxRepeatedCount || !isRepeated && levels[0]+1 < median {
-				t.Fatalf("after %d repetitions at level %v, isRepeated=%t for reports %v", count, levels, isRepeated, honest)
+				t.Fatalf("after %d repetitions at level %v, isRepeated=%t for reports %v", count, levels, isRepeated,
+					honest)
 			}
 			levels = next
 		}

@@ -236,7 +236,9 @@ func fitAnew(fit func(tensors []tensor, patients []patient)) func([]patient) tra
 }
 
 // computeAccuracy predicts the first class with the highest score.
-func computeAccuracy(heldOut []patient, classCount int, computeScore func(class int, features []float64) float64) float64 {
+func computeAccuracy(
+	heldOut []patient, classCount int, computeScore func(class int, features []float64) float64,
+) float64 {
 	correctCount := 0
 	for _, patient := range heldOut {
 		scores := buildValues(classCount, func(class int) float64 { return computeScore(class, patient.features) })

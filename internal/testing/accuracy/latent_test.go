@@ -41,7 +41,8 @@ func listLatentKinds() []modelKind {
 			for state, probability := range forward {
 				emitted := tape.multiply(probability, emissions[state*symbolCount+int(symbol)])
 				for target := range next {
-					next[target] = tape.addScaled(next[target], tape.multiply(emitted, transitions[state*stateCount+target]), 1)
+					next[target] = tape.addScaled(next[target],
+						tape.multiply(emitted, transitions[state*stateCount+target]), 1)
 				}
 			}
 			forward = next
@@ -49,13 +50,19 @@ func listLatentKinds() []modelKind {
 		return tape.multiplyMatrix(forward, listConstants([]float64{1, 1, 1}))[0]
 	}
 	return []modelKind{
-		newLikelihoodKind("hidden Markov model", 0.8, func(tape *tape, parameters [][]variable, features []float64) variable {
+		newLikelihoodKind("hidden Markov model", 0.8, func(
+			tape *tape, parameters [][]variable, features []float64,
+		) variable {
 			return computeForward(tape, parameters[0], parameters[1], features)
 		}, emissions, transitions),
-		newLikelihoodKind("topic mixture", 1, func(tape *tape, parameters [][]variable, features []float64) variable {
+		newLikelihoodKind("topic mixture", 1, func(
+			tape *tape, parameters [][]variable, features []float64,
+		) variable {
 			return computeForward(tape, parameters[0], identity, features)
 		}, emissions),
-		newLikelihoodKind("transition matrix", 0.8, func(tape *tape, parameters [][]variable, features []float64) variable {
+		newLikelihoodKind("transition matrix", 0.8, func(
+			tape *tape, parameters [][]variable, features []float64,
+		) variable {
 			product := variable{value: 1.0 / symbolCount}
 			for index, symbol := range features[1:] {
 				product = tape.multiply(product, parameters[0][int(features[index])*symbolCount+int(symbol)])
@@ -68,7 +75,9 @@ func listLatentKinds() []modelKind {
 
 // newLikelihoodKind trains rows of probabilities by multiplicative updates, which are steps of expectation
 // maximization. Its score is the geometric mean of a held-out symbol's probability, relative to 1/4.
-func newLikelihoodKind(name string, stayProbability float64, computeLikelihood likelihoodFunction, initial ...tensor) modelKind {
+func newLikelihoodKind(
+	name string, stayProbability float64, computeLikelihood likelihoodFunction, initial ...tensor,
+) modelKind {
 	normalizeRows := func(tensors []tensor) {
 		for _, tensor := range tensors {
 			for row := range slices.Chunk(tensor.values, tensor.shape[1]) {
@@ -112,7 +121,8 @@ func newKMeansKind() modelKind {
 			centroid := centroids[cluster*len(features):][:len(features)]
 			return computeDotProduct(centroid, centroid) - 2*computeDotProduct(centroid, features)
 		})
-		return slices.Index(distances, slices.Min(distances)), slices.Min(distances) + computeDotProduct(features, features)
+		return slices.Index(distances, slices.Min(distances)),
+			slices.Min(distances) + computeDotProduct(features, features)
 	}
 	return modelKind{
 		name: "k-means on unscaled features", population: spec.newPopulation(),

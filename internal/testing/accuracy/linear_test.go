@@ -83,7 +83,8 @@ func listLinearKinds() []modelKind {
 	missing.isFeatureMissing = true
 	unscaled := measurements{featureCount: 20, decadeCount: 2.5}.newPopulation()
 	adaptive := func(momentum, squareDecay float64, keepsState bool) optimizer {
-		return optimizer{rate: 0.02, momentum: momentum, squareDecay: squareDecay, penalty: 0.01, keepsState: keepsState}
+		return optimizer{rate: 0.02, momentum: momentum, squareDecay: squareDecay, penalty: 0.01,
+			keepsState: keepsState}
 	}
 	halfPrecision := newRegressionKind("Adam with a penalty in 16 bits", codes, 0.1, adaptive(0.9, 0.999, false))
 	halfPrecision.dtype = safetensors.F16
@@ -135,7 +136,9 @@ func newNewtonKind(name string, population population, initialDeviation float64)
 	order := len(population.drawPatients(0, 1)[0].features) + 1
 	return modelKind{
 		name: name, population: population, computeScore: computeFirstTensorAccuracy,
-		initial: []tensor{newTensor("coefficients", 0, initialDeviation, order), newTensor("hessian", 0, 0, order, order)},
+		initial: []tensor{
+			newTensor("coefficients", 0, initialDeviation, order), newTensor("hessian", 0, 0, order, order),
+		},
 		newTrainer: func(patients []patient) trainer {
 			coefficients, hessian := make([]float64, order), make([]float64, order*order)
 			for range 6 {

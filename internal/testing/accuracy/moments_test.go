@@ -36,7 +36,8 @@ func (spec measurements) newPopulation() population {
 			value := math.Sqrt(1-spec.sharedShare)*(random.NormFloat64()+effects[class*count+feature]) +
 				math.Sqrt(spec.sharedShare)*factor
 			switch {
-			case site == 1 && spec.isFeatureMissing && feature == 0, site > 0 && spec.hasIndicators && feature == count-1:
+			case site == 1 && spec.isFeatureMissing && feature == 0,
+				site > 0 && spec.hasIndicators && feature == count-1:
 				return 0
 			case spec.hasIndicators && feature%2 == 1:
 				return math.Floor(min(max(value, 0), 1))
@@ -66,9 +67,11 @@ func listMomentKinds() []modelKind {
 		newGaussianKind("class means", formIdentity, measurements{mean: 0.8}),
 		newGaussianKind("Gaussian naive Bayes", formDiagonal, measurements{siteOffset: 0.5}),
 		newGaussianKind("Gaussian naive Bayes on raw values", formDiagonal, raw),
-		newGaussianKind("Gaussian naive Bayes with 5 classes", formDiagonal, measurements{classCount: 5, siteOffset: 1}),
+		newGaussianKind("Gaussian naive Bayes with 5 classes", formDiagonal,
+			measurements{classCount: 5, siteOffset: 1}),
 		newGaussianKind("linear discriminant", formPooled, measurements{sharedShare: 0.9}),
-		newGaussianKind("linear discriminant with offsets", formPooled, measurements{sharedShare: 0.9, siteOffset: 0.4}),
+		newGaussianKind("linear discriminant with offsets", formPooled,
+			measurements{sharedShare: 0.9, siteOffset: 0.4}),
 		newGaussianKind("linear discriminant on raw values", formPooled, measurements{mean: 1000, decadeCount: 2}),
 		newGaussianKind("singular covariance of each site", formPooled, measurements{patientCount: 8, mean: 20}),
 		newGaussianKind("quadratic discriminant", formPerClass, measurements{sharedShare: 0.9}),
@@ -101,7 +104,8 @@ func newGaussianKind(name string, form covarianceForm, spec measurements) modelK
 		clear(means)
 		clear(tensors[1].values)
 		for _, patient := range patients {
-			addScaled(means[patient.class*order:], patient.features, float64(population.classCount)/float64(len(patients)))
+			addScaled(means[patient.class*order:], patient.features,
+				float64(population.classCount)/float64(len(patients)))
 		}
 		for _, patient := range patients {
 			residual := slices.Clone(patient.features)
@@ -118,7 +122,8 @@ func newGaussianKind(name string, form covarianceForm, spec measurements) modelK
 	return modelKind{
 		name: name, population: population, newTrainer: fitAnew(fit),
 		initial: []tensor{
-			newTensor("means", 0, 0, population.classCount, order), newTensor("covariances", 0, 0, matrixCount, order, order),
+			newTensor("means", 0, 0, population.classCount, order),
+			newTensor("covariances", 0, 0, matrixCount, order, order),
 		},
 		computeScore: func(tensors []tensor, heldOut []patient) float64 {
 			var factors []choleskyFactor
@@ -164,7 +169,7 @@ func newNormalEquationsKind(name string, ridge float64, spec measurements) model
 	}
 }
 
-// newPrincipalComponentKind takes one step of the power method in a round. Its score is the share of explained variance.
+// newPrincipalComponentKind takes one step of the power method in a round. Its score is the explained variance.
 func newPrincipalComponentKind() modelKind {
 	spec := measurements{featureCount: 24, sharedShare: 0.6}
 	return modelKind{

@@ -61,12 +61,15 @@ func newBatchNormKind(name string, momentum float64) modelKind {
 			inputs := listConstants(buildValues(count, func(index int) float64 {
 				return (features[index] - means[index].value) / math.Sqrt(variances[index].value+1e-5)
 			}))
-			return tape.multiplyMatrix(parameters[3], mapVariables(tape.multiplyMatrix(parameters[2], inputs), tape.computeTanh))
+			hidden := mapVariables(tape.multiplyMatrix(parameters[2], inputs), tape.computeTanh)
+			return tape.multiplyMatrix(parameters[3], hidden)
 		}
 	}
-	kind := newNetworkKind(name, spec.newPopulation(), func(tape *tape, parameters [][]variable, features []float64) []variable {
+	computeLogits := func(tape *tape, parameters [][]variable, features []float64) []variable {
 		return newLogits(parameters[0], parameters[1])(tape, parameters, features)
-	}, newTensor("norm.running_mean", 0, 0, count), newTensor("norm.running_var", 1, 0, count),
+	}
+	kind := newNetworkKind(name, spec.newPopulation(), computeLogits,
+		newTensor("norm.running_mean", 0, 0, count), newTensor("norm.running_var", 1, 0, count),
 		newTensor("hidden", 0, 0.3, 6, count), newTensor("output", 0, 0.3, 1, 6))
 	kind.newTrainer = adam.newTrainer(func(tensors []tensor, patients []patient, gradients [][]float64) {
 		means, variances := make([]float64, count), make([]float64, count)
@@ -75,7 +78,8 @@ func newBatchNormKind(name string, momentum float64) modelKind {
 		}
 		for _, patient := range patients {
 			for index, value := range patient.features {
-				variances[index] += math.Pow(value-means[index], 2) / float64(len(patients))
+				residual := value - means[index]
+				variances[index] += residual * residual / float64(len(patients))
 			}
 		}
 		for index, statistics := range [][]float64{means, variances} {
@@ -142,7 +146,8 @@ func newRecurrentKind() modelKind {
 	}
 	spec := measurements{featureCount: 3 * visitLength, patientCount: 80}
 	return newNetworkKind("GRU on visits", spec.newPopulation(), computeLogits,
-		newTensor("gates", 0, 0.3, 2*width, width+visitLength), newTensor("candidate", 0, 0.3, width, width+visitLength),
+		newTensor("gates", 0, 0.3, 2*width, width+visitLength),
+		newTensor("candidate", 0, 0.3, width, width+visitLength),
 		newTensor("output", 0, 0.3, 1, width))
 }
 
@@ -155,8 +160,11 @@ func newAutoencoderKind() modelKind {
 	}
 	return modelKind{
 		name: "autoencoder", population: newFindings(4, codeCount, 80),
-		initial:    []tensor{newTensor("encoder", 0, 0.1, width, codeCount+1), newTensor("decoder", 0, 0.1, codeCount, width)},
-		newTrainer: adam.newTrainer(newLogLoss(computeLogits, func(patient patient) []float64 { return patient.features })),
+		initial: []tensor{
+			newTensor("encoder", 0, 0.1, width, codeCount+1), newTensor("decoder", 0, 0.1, codeCount, width),
+		},
+		newTrainer: adam.newTrainer(newLogLoss(computeLogits,
+			func(patient patient) []float64 { return patient.features })),
 		computeScore: func(tensors []tensor, heldOut []patient) (score float64) {
 			parameters := noTape.listParameters(tensors)
 			for _, patient := range heldOut {

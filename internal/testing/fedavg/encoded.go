@@ -48,7 +48,8 @@ func (average *EncodedAverage) ApplyRound(models []TrainedModel) ([]model.Clippi
 		credited := model.Weight{TotalSampleCount: models[0].Weight.TotalSampleCount}
 		var clippings []model.Clipping
 		for _, trained := range models {
-			clipping, err := average.Manifest.EncodeUpdate(update, average.Model, trained.File, encoding, trained.Weight,
+			clipping,
+				err := average.Manifest.EncodeUpdate(update, average.Model, trained.File, encoding, trained.Weight,
 				random)
 			if err != nil {
 				return nil, err

@@ -35,7 +35,7 @@ def test_study_example(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert hashlib.sha256((directory / "final.safetensors").read_bytes()).hexdigest().startswith(best_digest)
     assert f"of round {best_round} (manifest" in output
     exported_accuracy = json.loads(output.splitlines()[-1])["accuracy"]
-    assert exported_accuracy > 0.8
+    assert exported_accuracy > 0.95
     # The workstations evaluate on their own scans.
     assert exported_accuracy == pytest.approx(float(best_accuracy), abs=0.02)
     for name in ("north", "east", "south", "west"):
