@@ -27,7 +27,7 @@ The ledger stores no record until the policy first changes. It then gives each h
 
 Limits: the genesis file of a ledger that added noise does not tell whether `noise_ratio=0` was applied before the upgrade. Such a workstation takes its first pin from the
 first opening that it sees, as one of a later hospital takes the key. A client without `SaveTrust` pins nothing across restarts. In both cases only a quorum that lies, and
-that could unmask updates anyway, gains something; no vote does.
+that could unmask updates anyway, gains something. Votes did too, until the ledger [kept what former keys had accepted](trial-of-privacy-policies-and-dashboard.md).
 
 ## Cohort
 

@@ -103,7 +103,7 @@ type proposalDescription struct {
 	// Privacy states the policy under which the ledger trains if an open proposal is applied.
 	Privacy string `json:"privacy,omitzero"`
 	// Exposure states whose updates an open proposal can expose.
-	Exposure   string `json:"exposure,omitzero"`
+	Exposure string `json:"exposure,omitzero"`
 	// Acceptance states what the hospital would newly accept by approving it.
 	Acceptance string `json:"acceptance,omitzero"`
 	// ManifestDifferences compares the manifest of an open proposal with the current one.

@@ -29,5 +29,6 @@ fedledger hospital invite west-mri --directory west-new --max-sample-count 1000 
 wait_until grep 'workstation join' invitation.txt
 fedledger workstation join "$(awk '/workstation join/ { print $4 }' invitation.txt)" --directory west-mri --name west-mri \
   --sample-count 100
+fedledger validator status --directory west-new --wait-rounds 2
 start_workstation west-mri
 wait_until is_credited west-mri
