@@ -25,7 +25,8 @@ func TestOutputsWorkWithoutModesOwnersOrLocks(t *testing.T) {
 					CreateSecretOutputFile(path+".zip", func(io.Writer) error { return nil }))
 				content, _ := os.ReadFile(path)
 				if info, _ := os.Stat(path); err != nil || string(content) != "next" || info.Mode() != 0o600 {
-					t.Errorf("content is %q, mode %v and error %v, expected \"next\" and 0600", content, info.Mode(), err)
+					t.Errorf("content is %q, mode %v and error %v, expected \"next\" and 0600",
+						content, info.Mode(), err)
 				}
 			})
 		}

@@ -50,7 +50,7 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 		return nil
 	}
 	if position, isFound := roster.Graph.FindSeparable(isSurvivor, faultLimit); isFound {
-		return fmt.Errorf("the masks of the workstations that %s might not connect %s to the others without %d hospitals",
+		return fmt.Errorf("the workstations that %s might not connect %s to the others without %d hospitals",
 			action, state.Membership.Workstations[roster.Members[position].Workstation].Name, faultLimit)
 	}
 	return nil

@@ -41,8 +41,8 @@ func (round earlierRound) ExecuteBlock(block *protocol.FinalizedBlock) (entries 
 	return round.state.ExecuteBlock(&converted)
 }
 
-// upgradeProtocol returns the snapshot from which the rules of version start. Validators delete all shares of an earlier
-// one, so an open investigation and a round with check-ins fail. Any other round opens again under its number,
+// upgradeProtocol returns the snapshot from which the rules of version start. Validators delete all shares of an
+// earlier one, so an open investigation and a round with check-ins fail. Any other round opens again under its number,
 // unless a change or a suspension waits for its end.
 func (round earlierRound) upgradeProtocol(block *protocol.FinalizedBlock, version int) (next *Snapshot) {
 	state := round.state

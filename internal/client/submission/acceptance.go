@@ -31,7 +31,8 @@ func (source *AcceptanceSource) getFirstAcceptance(opening *Opening) membership.
 	if index := membership.FindHospital(hospitals, source.Hospital); index >= 0 {
 		first.Key = hospitals[index].Key
 	} else {
-		first.Key = cmp.Or(stated.Key, opening.Hospitals[membership.FindHospital(opening.Hospitals, source.Hospital)].Key)
+		hospital := opening.Hospitals[membership.FindHospital(opening.Hospitals, source.Hospital)]
+		first.Key = cmp.Or(stated.Key, hospital.Key)
 	}
 	return first
 }

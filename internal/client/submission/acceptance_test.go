@@ -148,7 +148,8 @@ func TestNewWorkstationRefusesWhatOnlyAnUnconfirmedKeyAccepts(t *testing.T) {
 			trust := NewTrust(committee, hospitals)
 			for range 2 { // The first call pins.
 				err := trust.CheckAcceptance(opening, source)
-				if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
+				if (err == nil) != (test.expected == "") ||
+					err != nil && !strings.Contains(err.Error(), test.expected) {
 					t.Fatalf("the refusal is %v, expected %q", err, test.expected)
 				}
 			}
