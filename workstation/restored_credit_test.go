@@ -36,6 +36,9 @@ func TestRestoredCreditAvoidsTheSearchForRefusals(t *testing.T) {
 		if err := restarted.RestoreCredit(stored); err != nil {
 			t.Fatal(err)
 		}
+		if credit := restarted.latestCredit.Load(); credit == nil || credit.Round != stored.Round {
+			t.Fatalf("the restored credit is %v, expected that of round %d", credit, stored.Round)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout/2)
 		defer cancel()
 		if _, err := restarted.GetReceipt(ctx, 4); GetOutcome(err) != OutcomeRoundAborted {

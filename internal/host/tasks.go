@@ -20,6 +20,10 @@ type Task struct {
 // onDemandExpiry exceeds the default round period, and is less than the delay of the alert FedledgerTaskFailing.
 const onDemandExpiry = 15 * time.Minute
 
+// maxRecurrenceInterval covers daily rounds. A failure that recurs within it lasts for twice the interval, so that a
+// task that fails in each of its rare runs stays visible between them.
+const maxRecurrenceInterval = 25 * time.Hour
+
 // The tasks of a validator or light gateway.
 var (
 	TaskShareKeyRotation = Task{Name: "share_key_rotation", Fix: "Make keys/ writable for the validator's user. " +
@@ -61,8 +65,9 @@ type TaskMonitor struct {
 
 type recordedFailure struct {
 	TaskFailure
-	// expiresAt is zero if only a success ends the failure.
-	expiresAt time.Time
+	lastAt time.Time
+	// expiry follows lastAt. It is 0 if only a success ends the failure.
+	expiry time.Duration
 }
 
 // NewTaskMonitor takes a clock that is safe for concurrent use.
@@ -83,18 +88,19 @@ func (monitor *TaskMonitor) RecordResult(task Task, err error) {
 	}
 	now := monitor.getTime()
 	failure, isFailing := monitor.failures[task.Name]
-	if !isFailing || failure.isExpired(now) {
+	switch interval := now.Sub(failure.lastAt); {
+	case !isFailing || failure.isExpired(now) && interval > maxRecurrenceInterval:
 		failure.TaskFailure = TaskFailure{Task: task.Name, Fix: task.Fix, Since: now}
+		failure.expiry = task.Expiry
+	case failure.isExpired(now):
+		failure.expiry = 2 * interval
 	}
-	failure.Cause = err.Error()
-	if task.Expiry > 0 {
-		failure.expiresAt = now.Add(task.Expiry)
-	}
+	failure.Cause, failure.lastAt = err.Error(), now
 	monitor.failures[task.Name] = failure
 }
 
 func (failure recordedFailure) isExpired(now time.Time) bool {
-	return !failure.expiresAt.IsZero() && now.After(failure.expiresAt)
+	return failure.expiry > 0 && now.Sub(failure.lastAt) > failure.expiry
 }
 
 // ListFailures returns the failing tasks by name.

@@ -13,6 +13,8 @@ func TestFaultySourceCannotWithholdThePrefixOfAnOpening(t *testing.T) {
 	for name, falsify := range map[string]func(*protocol.Response){
 		"omitted":    func(response *protocol.Response) { response.Prefixes = nil },
 		"incomplete": func(response *protocol.Response) { response.Prefixes = response.Prefixes[1:] },
+		"truncated":  func(response *protocol.Response) { response.Prefixes = response.Prefixes[:1] },
+		"last root":  func(response *protocol.Response) { response.Prefixes[1].Root[0]++ },
 		"wrong root": func(response *protocol.Response) { response.Prefixes[0].Root[0]++ },
 		"wrong size": func(response *protocol.Response) { response.Prefixes[0].Size++ },
 	} {
@@ -34,6 +36,10 @@ func TestFaultySourceCannotWithholdThePrefixOfAnOpening(t *testing.T) {
 		fixture.RequireNoError(err)
 		if isExtension, err := auditlog.IsExtension(head, pinned, response.FindPrefix(pinned.Size)); !isExtension {
 			t.Errorf("%s: the opening does not extend the pinned checkpoint: %v", name, err)
+		}
+		later := auditlog.Head{Size: request.KnownSizes[1]}
+		if _, err := auditlog.IsExtension(head, later, response.FindPrefix(later.Size)); err != nil {
+			t.Errorf("%s: the opening proves no root at size %d: %v", name, later.Size, err)
 		}
 	}
 }

@@ -162,7 +162,7 @@ func TestValidatorWithOneRemainingPeerDeletesItsSecrets(t *testing.T) {
 	removed := cluster.Validators[4]
 	key, access := removed.Key.GetPublicKey(), cluster.Validators[0].Access
 	proof := access.EncodeDepartureProof(key)
-	// The entry of the new epoch is valid only with its signatures, and says nothing about another validator.
+	// The entry of the new epoch is valid only with its signatures.
 	removed.Node.HandleDepartureProof(bytes.Replace(proof, []byte("hospital-3"), []byte("hospital-9"), 1))
 	removed.Node.HandleDepartureProof([]byte("[]"))
 	cluster.RunFor(time.Second)
@@ -176,6 +176,21 @@ func TestValidatorWithOneRemainingPeerDeletesItsSecrets(t *testing.T) {
 	if !access.IsFormerValidator(key) ||
 		access.IsFormerValidator(cluster.Validators[1].Key.GetPublicKey()) || !isStranger {
 		t.Error("expected only the removed key to be that of a former validator")
+	}
+}
+
+// A faulty peer can send the proof to any validator that has missed the end of the epoch.
+func TestProofOfAnotherValidatorsDepartureDeletesNothing(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 5, 1)
+	directories := attachDirectories(cluster)
+	lagging, removedKey := cluster.Validators[4], cluster.Validators[3].Key.GetPublicKey()
+	isolateValidator(cluster, lagging)
+	cluster.ApproveChange(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-3"})
+	cluster.WaitUntil("the proof", func() bool { return cluster.Validators[0].Access.IsFormerValidator(removedKey) })
+	lagging.Node.HandleDepartureProof(cluster.Validators[0].Access.EncodeDepartureProof(removedKey))
+	cluster.RunFor(time.Second)
+	if keys := directories[4].keys; len(keys) != 1 || keys[0] != lagging.ShareKey {
+		t.Errorf("the lagging validator has %d share keys, expected its first one", len(keys))
 	}
 }
 

@@ -18,6 +18,10 @@ var trustBugs = []bug{{
 	original: "detector.state.Domain.Epoch < detector.provenEpoch || ", replacement: "",
 	detectors: []string{"node.TestValidatorWithOneRemainingPeerDeletesItsSecrets"},
 }, {
+	name: "any departure deletes the secrets", file: "node/departure_proof.go",
+	original: " || extended.GetCommittee().FindIndex(node.self) >= 0", replacement: "",
+	detectors: []string{"node.TestProofOfAnotherValidatorsDepartureDeletesNothing"},
+}, {
 	name: "any validator confirms the epoch", file: "../workstation/epoch_poll.go",
 	original: "gateway.Hospital == client.hospital && ", replacement: "",
 	detectors: []string{"../workstation.TestOwnValidatorThatCatchesUpReplacesThePollOnlyForItsConfirmedEpoch"},

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -80,10 +82,15 @@ func TestWriteAfterCloseCreatesNoFile(t *testing.T) {
 }
 
 func TestWriteLeavesTheMinimumFreeSpace(t *testing.T) {
-	file := newSpool(t).NewFile(math.MaxInt64)
+	spool := newSpool(t)
+	spool.tasks = host.NewTaskMonitor(time.Now)
+	file := spool.NewFile(math.MaxInt64)
 	defer func() { _ = file.Close() }()
 	if _, err := file.Write([]byte{1}); err == nil || !strings.Contains(err.Error(), "bytes available") {
 		t.Errorf("the write returned %v, expected an error about the available space", err)
+	}
+	if failures := spool.tasks.ListFailures(); !host.TaskSpool.IsFailing(failures) {
+		t.Errorf("the failing tasks are %v, expected the spool", failures)
 	}
 }
 
