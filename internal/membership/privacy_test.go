@@ -58,3 +58,23 @@ func FuzzCohortKeepsItsNames(f *testing.F) {
 		}
 	})
 }
+
+func TestFormerPolicyIsCoveredByEachEndedKey(t *testing.T) {
+	exact, undecided := Policy{Privacy: PrivacyExact}, Policy{Privacy: PrivacyUndecided}
+	cohort := NewPolicy(PrivacyCohort, "a,b,c")
+	members := &Membership{Hospitals: []Hospital{{Name: "own"}}}
+	members.Settings.Privacy = PrivacyExact
+	for index, step := range []struct{ accepted, expected Policy }{
+		{exact, Policy{}}, {cohort, cohort}, {exact, cohort}, {cohort, cohort},
+		{NewPolicy(PrivacyCohort, "a,b,d"), undecided}, {cohort, undecided},
+	} {
+		members.Acceptances = Acceptances{"own": {Policy: step.accepted}}
+		previous := *members
+		members.Hospitals = []Hospital{{Name: "own"}}
+		members.Hospitals[0].Key[0] = byte(index + 1)
+		members.RecordFormerPolicies(&previous)
+		if actual := members.FormerPolicies["own"]; actual != step.expected {
+			t.Fatalf("step %d: the former policy is %v, expected %v", index, actual, step.expected)
+		}
+	}
+}

@@ -55,6 +55,10 @@ var policyBugs = []bug{{
 	original: "if isRecorded && !former", replacement: "if false && isRecorded && !former",
 	detectors: []string{"client/submission.TestNewWorkstationRefusesWhatOnlyAnUnconfirmedKeyAccepts"},
 }, {
+	name: "policy: a rollback carries a policy", file: "governance/rollback.go",
+	original: "; setsPolicy {", replacement: "; setsPolicy && false {",
+	detectors: []string{"governance.TestRollbackNeedsARetainedModelWithItsOwnManifest"},
+}, {
 	name: "policy: an older acceptance is replayed", file: "client/submission/acceptance.go",
 	original: " && stated.Supersedes(pinned)", replacement: "",
 	detectors: []string{"client/submission.TestQuorumCannotFakeOrReplayAnAcceptance"},

@@ -192,7 +192,8 @@ func TestSkippedFirstRoundFreezesTheWeights(t *testing.T) {
 	consortium.RequireNoError(err)
 	buffer[0] = 3 << 28
 	consortium.Upload(consortium.Workstations...)
-	if result := consortium.WaitForResult(faulty); result.Outcome != auditlog.OutcomePublished || result.IsModelApplied {
+	result := consortium.WaitForResult(faulty)
+	if result.Outcome != auditlog.OutcomePublished || result.IsModelApplied {
 		t.Fatalf("the first round has result %+v, expected a skipped one", result)
 	}
 	consortium.sampleCounts[0] = nodetest.SampleCount
@@ -236,7 +237,9 @@ func TestCohortFreezesTheWeightCap(t *testing.T) {
 			})
 		},
 		"a new cap ratio, limit and mask layer": func(consortium *differencing) {
-			consortium.applySettings(map[string]string{"weight_cap_ratio": "9", "norm_limit": "2", "mask_layer_count": "2"})
+			consortium.applySettings(map[string]string{
+				"weight_cap_ratio": "9", "norm_limit": "2", "mask_layer_count": "2",
+			})
 		},
 		"a return to an earlier model": func(consortium *differencing) {
 			consortium.ReplaceModel(consortium.fetchModel(consortium.Workstations[0].Opening.Model))
