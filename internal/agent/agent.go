@@ -96,6 +96,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer agent.trainer.close()
+	agent.loadHeldUpdate()
+	defer agent.saveHeldUpdate()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {
 		return options.Directory.saveConflict(err)
 	}

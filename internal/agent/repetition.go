@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"slices"
 
 	"tavora.example/fedledger/workstation"
@@ -9,34 +10,66 @@ import (
 // heldUpdate is a trained file that was credited in a repeated round. Its trainer knows it as finalized, and may have
 // advanced a schedule or used up one-time data, so the agent submits the file again in place of a new run.
 type heldUpdate struct {
+	// Round is the one that has credited the file, and StudyValues are those of the trainer's task.
+	Round       uint64   `json:"round"`
+	StudyValues []string `json:"study_values"`
+	// IsResultUnknown is set if the agent has stopped before the end of Round, which may not have been repeated.
+	IsResultUnknown bool `json:"result_unknown"`
+
 	trained []byte
-	// round and studyFields are those of the trainer's task.
-	round       uint64
-	studyFields []taskField
+}
+
+func listStudyValues(round *workstation.Round) (values []string) {
+	for _, field := range listStudyFields(round) {
+		values = append(values, field.value)
+	}
+	return values
+}
+
+// holdCreditedUpdate does nothing without a receipt. A trainer that was not told of a credit handles the loss itself,
+// so a second submission could double its data.
+func (work *participation) holdCreditedUpdate(isResultUnknown bool) {
+	if work.record.Receipt != nil && work.trained != nil {
+		work.held = &heldUpdate{work.record.Round, listStudyValues(work.round), isResultUnknown, work.trained}
+	}
 }
 
 // dropOutdatedUpdate keeps the held update only if round has the same task, so a proposal has changed nothing of it.
-func (agent *agent) dropOutdatedUpdate(round *workstation.Round) {
-	if agent.held != nil && !slices.Equal(agent.held.studyFields, listStudyFields(round)) {
+func (agent *agent) dropOutdatedUpdate(ctx context.Context, round *workstation.Round) {
+	held := agent.held
+	if held == nil {
+		return
+	}
+	isSameTask := slices.Equal(held.StudyValues, listStudyValues(round))
+	switch {
+	case held.IsResultUnknown && isSameTask && held.Round < round.GetNumber():
+		result, err := agent.client.WaitForResult(ctx, held.Round)
+		if err == nil && result.IsRepeated {
+			held.IsResultUnknown = false
+		} else if ctx.Err() == nil {
+			agent.held = nil
+		}
+	case held.IsResultUnknown:
+		agent.held = nil
+	case !isSameTask:
 		agent.dropUnappliedUpdate("the model or its configuration has changed")
 	}
 }
 
 func (agent *agent) dropUnappliedUpdate(reason string) {
-	agent.logger.Warn("the update of a repeated round was never applied", "round", agent.held.round, "reason", reason)
+	agent.logger.Warn("the update of a repeated round was never applied", "round", agent.held.Round, "reason", reason)
 	agent.held = nil
 }
 
 // updateHeldUpdate follows the result of the round. A repeated round does not count toward Options.LastRound.
 func (work *participation) updateHeldUpdate(result *workstation.Result) {
-	// A trainer that was not told of a credit handles the loss itself, so a second submission could double its data.
-	isCredited := work.record.Receipt != nil
 	switch {
-	case work.held == nil && result.IsRepeated && isCredited && work.trained != nil:
-		work.held = &heldUpdate{work.trained, result.Round, listStudyFields(work.round)}
-		work.logger.Info("the round is repeated with larger norm limits and the same update", "round", result.Round)
+	case work.held == nil && result.IsRepeated:
+		if work.holdCreditedUpdate(false); work.held != nil {
+			work.logger.Info("the round is repeated with larger norm limits and the same update", "round", result.Round)
+		}
 	case work.held == nil || result.IsAborted():
-	case isCredited && result.IsModelApplied:
+	case work.record.Receipt != nil && result.IsModelApplied:
 		work.held = nil
 	default:
 		work.dropUnappliedUpdate("the next published round did not apply it")

@@ -1,9 +1,15 @@
 package agent
 
 import (
+	"errors"
 	"io"
+	"io/fs"
+	"log/slog"
 	"math"
+	"os"
+	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"tavora.example/fedledger/internal/governance"
@@ -120,4 +126,69 @@ func TestChangedConfigurationReplacesTheHeldUpdateWithAWarning(t *testing.T) {
 		}
 		cluster.waitForLog(0, "the update of a repeated round was never applied")
 	})
+}
+
+// restartBeforeTheResult credits three updates in round 1, restarts the agent of the first, and sends the fourth.
+func (cluster *testCluster) restartBeforeTheResult(value float64) (clients []*socketClient) {
+	t := cluster.t
+	var stops []func()
+	for index := range hospitalCount {
+		stops = append(stops, cluster.startAgent(index))
+		clients = append(clients, cluster.newSocketClient(index))
+		clients[index].requireTask(t, 1)
+	}
+	var senders sync.WaitGroup
+	for index, client := range clients[:hospitalCount-1] {
+		senders.Go(func() {
+			client.requireOutcome(t, 1, encodeModel("", value, value*float64(index)), workstation.OutcomeFinalized)
+		})
+	}
+	senders.Wait()
+	stops[0]()
+	cluster.startAgent(0)
+	clients[hospitalCount-1].requireOutcome(t, 1, encodeModel("", value, 3*value), workstation.OutcomeFinalized)
+	return clients
+}
+
+func TestRestartedAgentSubmitsItsCreditedUpdateAgainOnlyInARepetition(t *testing.T) {
+	t.Run("repeated", func(t *testing.T) { checkRestartBeforeTheResult(t, 100, 3) })
+	t.Run("applied", func(t *testing.T) { checkRestartBeforeTheResult(t, 0.1, 2) })
+}
+
+func checkRestartBeforeTheResult(t *testing.T, value float64, expectedRound uint64) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		client := cluster.restartBeforeTheResult(value)[0]
+		if round, _, err := client.fetchTask(t.Context(), 1); err != nil || round != expectedRound {
+			t.Fatalf("the next task is of round %d with error %v, expected %d", round, err, expectedRound)
+		}
+		cluster.requireWeights(expectedRound, value, 1.5*value)
+		if _, err := os.Stat(cluster.getDirectory(0).getHeldUpdatePath()); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("os.Stat of the stored update gives %v, expected no file", err)
+		}
+	})
+}
+
+func TestDamagedStoredUpdateIsDiscarded(t *testing.T) {
+	agent := &agent{Options: Options{Directory: Directory(t.TempDir())}, logger: slog.New(slog.DiscardHandler)}
+	path := agent.Directory.getHeldUpdatePath()
+	stored := &heldUpdate{Round: 7, StudyValues: []string{"a\nb"}, trained: []byte("first\nsecond")}
+	agent.held = stored
+	agent.saveHeldUpdate()
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	agent.loadHeldUpdate()
+	if !reflect.DeepEqual(agent.held, stored) {
+		t.Errorf("held=%+v, expected %+v", agent.held, stored)
+	}
+	for index := range content {
+		changed := slices.Clone(content)
+		changed[index]++
+		for _, damaged := range [][]byte{changed, content[:index]} {
+			requireNoError(t, os.WriteFile(path, damaged, 0o600))
+			if agent.loadHeldUpdate(); agent.held != nil {
+				t.Fatalf("%q gives %+v, expected no update", damaged, agent.held)
+			}
+		}
+	}
 }

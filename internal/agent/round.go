@@ -87,7 +87,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		agent: agent, round: round, record: record, earlierRecord: earlierRecord, startedAt: time.Now(),
 		agentContext: ctx, roundContext: roundContext,
 	}
-	agent.dropOutdatedUpdate(round)
+	agent.dropOutdatedUpdate(roundContext, round)
 	err := work.contribute()
 	failure, isFinal := errors.AsType[*workstation.OutcomeError](err)
 	switch {
@@ -130,6 +130,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	}
 	workers.Wait()
 	if result == nil {
+		work.holdCreditedUpdate(true)
 		return context.Cause(ctx)
 	}
 	return work.finishRound(ctx, result, gap)
