@@ -40,8 +40,8 @@ func newModelInspectCommand() *cobra.Command {
 		Long: `List the tensors of a model, or name what is wrong with the file.
 
 The error bound limits each element's distance from the weighted mean of the trained files, in a round without clipping.
-It is proportional to --update-norm. The initial bound also covers a model's first rounds, while the adaptive limits
-still follow the tensors' values.`,
+It is proportional to --update-norm. The limits halve at most once a round, so give the largest norm of recent rounds.
+The initial bound also covers a model's first rounds, while the adaptive limits still follow the tensors' values.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
@@ -64,8 +64,8 @@ func inspectModel(path, genesisPath string, precision modelPrecision) (*modelDes
 	if count := precision.WorkstationCount; count < 1 || count > membership.MaxTotalQuota {
 		return nil, fmt.Errorf("--workstations is %d, expected 1 to %d", count, membership.MaxTotalQuota)
 	}
-	if norm := precision.UpdateNorm; !(norm >= model.MinNormLimit && norm <= model.MaxNormLimit) {
-		return nil, fmt.Errorf("--update-norm is %g, expected %g to %g", norm, model.MinNormLimit, model.MaxNormLimit)
+	if norm := precision.UpdateNorm; !(norm >= model.MinNormLimit && norm <= model.MaxLevelNorm) {
+		return nil, fmt.Errorf("--update-norm is %g, expected %g to %g", norm, model.MinNormLimit, model.MaxLevelNorm)
 	}
 	var manifest *model.Manifest
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)

@@ -8,7 +8,7 @@ import (
 )
 
 // GetTwoLayerEncoding returns the encoding of a round with two mask layers and memberCount workstations of equal
-// weight, of which the largest hospital has hospitalSize. No round of that roster is less precise.
+// weight, of which the largest hospital has hospitalSize. Only unequal weights make a round less precise.
 func (study *Study) GetTwoLayerEncoding(memberCount, hospitalSize int) model.Encoding {
 	encoding := study.Settings.GetEncoding(nil, memberCount)
 	batchSize := min(hospitalSize, MaxBatchSize)

@@ -9,12 +9,14 @@ import (
 const (
 	// MinNormLimit is the smallest fixed norm limit, and the norm of the lowest level.
 	MinNormLimit = 0x1p-40
-	// MaxNormLimit is the largest fixed norm limit, and the norm of the highest level.
+	// MaxNormLimit is the largest fixed norm limit.
 	MaxNormLimit = 0x1p40
+	// MaxLevelNorm is the norm of the highest level. Sums of squares in raw units, such as costs, far exceed 2⁴⁰.
+	MaxLevelNorm = 0x1p128
 	// UnitNormLevel is the level of the norm 1.
 	UnitNormLevel NormLevel = 41
-	// MaxNormLevel is the level of MaxNormLimit.
-	MaxNormLevel = 2*UnitNormLevel - 1
+	// MaxNormLevel is the level of MaxLevelNorm.
+	MaxNormLevel = UnitNormLevel + 128
 	// maxLevelCount bounds the size of NormLevels in requests, batches and snapshots.
 	maxLevelCount = 2048
 )
@@ -27,7 +29,7 @@ func ComputeNormLevel(norm float64) NormLevel {
 	if norm == 0 {
 		return 0
 	}
-	_, exponent := math.Frexp(math.Nextafter(clampValue(norm, MinNormLimit, MaxNormLimit), 0))
+	_, exponent := math.Frexp(math.Nextafter(clampValue(norm, MinNormLimit, MaxLevelNorm), 0))
 	return NormLevel(int(UnitNormLevel) + exponent)
 }
 

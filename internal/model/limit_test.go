@@ -64,7 +64,7 @@ func TestTensorsBeyondTheLevelCountShareLevels(t *testing.T) {
 		t.Errorf("the clipping factors are %v, expected none", clipping.TensorFactors)
 	}
 	checkError(t, append(clipping.Levels, 1).Validate(), "2049 norm levels")
-	checkError(t, NormLevels{MaxNormLevel + 1}.Validate(), "up to 82")
+	checkError(t, NormLevels{MaxNormLevel + 1}.Validate(), "up to 170")
 }
 
 func TestMedianLevelIsWeightedAndIgnoresUnchangedTensors(t *testing.T) {

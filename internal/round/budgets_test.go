@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/layerproof"
+	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // The largest hospital needs two batches, and its last 100 workstations are the heavy ones.
@@ -29,4 +30,26 @@ func TestHeaviestBatchOfEachHospitalFitsTheNormProof(t *testing.T) {
 	if budget > layerproof.MaxBatchBudget || budget < layerproof.MaxBatchBudget-2*membership.MaxBatchSize {
 		t.Errorf("the heaviest batch has the budget %d, expected just below %d", budget, layerproof.MaxBatchBudget)
 	}
+}
+
+func TestRosterThatFoundingAcceptsIsPreciseWithTwoLayers(t *testing.T) {
+	const hospitalCount, quota = 4, 400
+	checkPrecision := func(lastSampleCount uint32) error {
+		fixture := newSizedFixture(repeatValue(quota, hospitalCount))
+		fixture.Snapshot.Version = round.SnapshotVersion
+		members := &fixture.Snapshot.Membership
+		members.Manifest = *model.NewFlatManifest(5e6)
+		members.Settings.MaskLayerCount = 2
+		if err := members.CheckPrecision(nil); err != nil {
+			t.Fatal(err)
+		}
+		fixture.State, _ = round.Open(fixture.Snapshot)
+		sampleCounts := repeatValue(repeatValue[uint32](100, quota), hospitalCount-1)
+		fixture.sealRoster(append(sampleCounts, repeatValue(lastSampleCount, quota)))
+		return model.CheckPrecision(members.Manifest.ComputeRoundingError(fixture.GetEncoding()))
+	}
+	if err := checkPrecision(100); err != nil {
+		t.Errorf("equal weights: %v", err)
+	}
+	knownissue.ExpectFailure(t, "heavy workstations lower the precision", func() error { return checkPrecision(400) })
 }
