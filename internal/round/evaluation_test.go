@@ -25,7 +25,7 @@ func TestEvaluationCountsDropsAndIgnoresATallyWithExcessVotes(t *testing.T) {
 }
 
 func TestSmallImprovementChangesTheBestModel(t *testing.T) {
-	for score, expected := range map[float64]bool{0.899: false, 0.9: false, 0.901: true, 0.91: true} {
+	for score, expected := range map[float64]bool{0.899: false, 0.9: false, 0.9001: false, 0.901: true, 0.91: true} {
 		if evaluation := evaluateScore(score, 0, 0); evaluation.IsBest != expected {
 			t.Errorf("score %g gives %+v, expected IsBest=%t", score, evaluation, expected)
 		}

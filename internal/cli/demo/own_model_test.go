@@ -48,8 +48,8 @@ func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 		t.Fatal(err)
 	}
 	actual := make([]float64, 1)
-	if safetensors.F64.DecodeFloats(actual, file.Tensors[0].Data); math.Abs(actual[0]-7.0/8) > 1e-12 {
-		t.Errorf("the trained weight is %v, expected 7/8", actual)
+	if safetensors.F64.DecodeFloats(actual, file.Tensors[0].Data); math.Abs(actual[0]-7.0/8) > 2e-14 {
+		t.Errorf("the trained weight is %v, expected 7/8 within the error bound of 2e-14", actual)
 	}
 }
 
