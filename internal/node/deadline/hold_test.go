@@ -133,3 +133,30 @@ func TestGatewayThatHasLongBeenSilentHoldsNoPhase(t *testing.T) {
 	cluster.Upload(cluster.Workstations[:2*faultyIndex]...)
 	requireHold(t, cluster, protocol.StepUploadHold, 0)
 }
+
+// The overloaded validator executes the end of round 1 and the opening of round 2 long after the check-in deadline.
+func TestLaggingHospitalIsOnTheRoster(t *testing.T) {
+	const lag = 16 * time.Second
+	cluster := startSubmitPhase(t, func(settings *membership.Settings) {
+		settings.CheckInTimeout = membership.Duration(2 * time.Second)
+	})
+	others, lagging := cluster.Workstations[:2*faultyIndex], cluster.Workstations[2*faultyIndex]
+	cluster.Upload(cluster.Workstations[1:]...)
+	resumeAt := cluster.GetTime().Add(lag)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.To == faultyIndex && envelope.From != faultyIndex && envelope.Message.Kind != wire.KindPeerStatus {
+			envelope.Delay = max(nodetest.Latency, resumeAt.Sub(cluster.GetTime()))
+		}
+	}
+	cluster.Upload(others[0])
+	cluster.WaitForResult(others[0])
+	cluster.CheckIn(others...)
+	// The workstation reaches no other gateway, and retries after its longest backoff.
+	for lagging.Home.Node.GetStatus().Round < 2 {
+		session := nodetest.OpenSession(lagging.Home.Core, lagging.Key.GetPublicKey())
+		session.HandleRequest(&protocol.Request{Operation: protocol.GetOpening, Round: 2}, func(*protocol.Response) {})
+		cluster.RunFor(2 * time.Second)
+		session.Close()
+	}
+	cluster.CheckIn(lagging)
+}
