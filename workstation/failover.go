@@ -18,8 +18,8 @@ const minStallTimeout = failover.MinStallTimeout
 type operation struct {
 	name  string
 	round uint64
-	// uploadRound is set for an upload.
-	uploadRound *Round
+	// uploadRound is set for an upload, and checkInRound for a check-in.
+	uploadRound, checkInRound *Round
 	// The next three fields are those of failover.Request.
 	stallTimeout time.Duration
 	phaseEnd     time.Time
@@ -62,6 +62,9 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	}
 	if round := options.uploadRound; round != nil {
 		request.SetUploadTimes(&round.opening.Opening, round.enrollment.Hospital)
+	}
+	if round := options.checkInRound; round != nil {
+		request.SetCheckInTimes(&round.opening.Opening, round.enrollment.Hospital)
 	}
 	driver.state = client.pool.machine.StartOperation(request)
 	return driver

@@ -121,7 +121,7 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 	}
 	timeout := time.Duration(round.opening.Settings.CheckInTimeout)
 	options := operation{
-		name: "check in", round: round.GetNumber(), proveRefusal: round.proveCheckIn,
+		name: "check in", round: round.GetNumber(), proveRefusal: round.proveCheckIn, checkInRound: round,
 		stallTimeout: round.client.pool.silenceTimeout, phaseEnd: time.Now().Add(timeout),
 	}
 	_, err = runWithFailover(ctx, round.client, options,

@@ -67,9 +67,12 @@ func (attempt *Attempt) applyRules(now time.Time, output *Output) {
 	isSilent := !attempt.silentSince.IsZero()
 	// A wide-area upload slows the gateway's own dispersal, and lets a faulty validator order a conflicting batch. So
 	// it also waits for the time that the gateway has stated, or for a whole silence timeout.
-	abandonAt := attempt.deadline
-	if attempt.promisedAt.After(abandonAt) {
-		abandonAt = attempt.promisedAt
+	abandonAt := slices.MaxFunc([]time.Time{attempt.deadline, attempt.promisedAt}, time.Time.Compare)
+	// After the end of the phase, the validators wait for an own gateway. Requests to others would add to its overload.
+	request := &attempt.operation.request
+	if holdEnd := request.PhaseEnd.Add(request.MaxHoldTime); attempt.IsAtOwnGateway() && !attempt.isRefused &&
+		abandonAt.After(request.PhaseEnd) && abandonAt.Before(holdEnd) {
+		abandonAt = holdEnd
 	}
 	silenceEnd := attempt.silentSince.Add(attempt.operation.machine.config.SilenceTimeout)
 	if isSilent && silenceEnd.Before(abandonAt) {
@@ -130,13 +133,6 @@ func (attempt *Attempt) RecordUploadEnd(now time.Time, receiptWithin time.Durati
 	attempt.promisedAt = now.Add(doubleDuration(receiptWithin, attempt.doublingCount))
 	attempt.isCommitted = !attempt.IsAtOwnGateway()
 	attempt.allowDelivery(now)
-	// A failover after the end of the phase earns nothing, and would add to the overload that delays the receipt.
-	request := &attempt.operation.request
-	isFailoverLate := attempt.promisedAt.After(request.PhaseEnd) || attempt.deadline.After(request.PhaseEnd)
-	closesAt := request.PhaseEnd.Add(request.MaxHoldTime)
-	if attempt.IsAtOwnGateway() && isFailoverLate && closesAt.After(attempt.promisedAt) {
-		attempt.promisedAt = closesAt
-	}
 }
 
 // Commit precedes each countersignature. It returns false if the attempt is withdrawn.

@@ -41,6 +41,14 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 	request.MaxHoldTime = bounds.GetUploadBound(own) + settings.GetMaxOverloadPause()
 }
 
+// SetCheckInTimes is SetUploadTimes for a check-in.
+func (request *Request) SetCheckInTimes(opening *protocol.Opening, hospital string) {
+	settings := &opening.Settings
+	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetUpdateLength())
+	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
+	request.MaxHoldTime = bounds.GetCheckInBound(own, own.Quota) + settings.GetMaxOverloadPause()
+}
+
 // Operation is one request, across all its attempts.
 type Operation struct {
 	machine    *Machine

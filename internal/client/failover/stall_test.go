@@ -49,3 +49,13 @@ func TestShortPhaseCausesNoSecondUpload(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckInStaysAtASlowOwnGatewayAfterThePhase(t *testing.T) {
+	driver := newScriptedDriver(4)
+	request := Request{
+		Round: 1, Timeout: silenceTimeout, PhaseEnd: startTime.Add(2 * time.Second), MaxHoldTime: 19 * time.Second,
+	}
+	checkIn := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
+	checkIn.runFor(22 * time.Second)
+	checkIn.requireSteps(t, "0@0s 1@21s")
+}

@@ -40,8 +40,8 @@ func TestPunctualCheckInIsAdmittedHoweverSlowItsVerification(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	runUntilCheckInDeadline(cluster, time.Second)
 	for _, validator := range cluster.Validators {
-		// Validator 0 is idle, and the others need up to three grace periods.
-		duration := time.Duration(validator.Index) * getGracePeriod(cluster)
+		// Validator 0 is idle, and the others need up to three times the bound.
+		duration := time.Duration(validator.Index) * (getGracePeriod(cluster) + 3*membership.MinBatchTime)
 		validator.ExtraWorkTimes = map[wire.Kind]time.Duration{wire.KindCheckInDelivery: duration}
 	}
 	punctual := cluster.Workstations[0]

@@ -64,7 +64,7 @@ var deadlineBugs = []bug{{
 	name: "one peer sets the deadline", file: "node/peers/deadlines.go",
 	original: "deadlines[committee.GetThreshold()-1]", replacement: "deadlines[0]",
 	detectors: []string{
-		"node.TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastTheGracePeriod",
+		"node.TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastItsBound",
 		"node/deadline.TestFaultyValidatorCannotFailARoundBeforeTheTimeout",
 	},
 }, {

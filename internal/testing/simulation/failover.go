@@ -16,6 +16,7 @@ type operation struct {
 	spread      int
 	// uploadOpening is set for an upload.
 	uploadOpening *protocol.Opening
+	isCheckIn     bool
 	// exchange talks to one validator. It returns nil for a dropout, which ends the operation.
 	exchange func(*connection) *protocol.Response
 	// proveRefusal, if not nil, returns the response that the validator proves after a refusal, or else nil.
@@ -72,6 +73,11 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 	if options.uploadOpening != nil {
 		request.SetUploadTimes(options.uploadOpening, workstation.home.name)
 	}
+	if options.isCheckIn {
+		members := &caller.genesis.Membership
+		opening := protocol.Opening{Hospitals: members.Hospitals, Settings: members.Settings}
+		request.SetCheckInTimes(&opening, members.Hospitals[0].Name) // The bound is the same for all hospitals.
+	}
 	if !caller.schedule.UsesClientTimeouts {
 		request.DeliveryTime = 0 // Early second uploads cause conflicting batches.
 	}
@@ -114,7 +120,8 @@ func (workstation *workstation) requestWithFailover(caller *actor, request proto
 		phaseLength = time.Duration(caller.schedule.Settings.CheckInTimeout)
 	}
 	return workstation.runWithFailover(caller, operation{
-		round: request.Round, phaseLength: phaseLength, proveRefusal: proveByResult(request.Round),
+		isCheckIn: request.Operation == protocol.SubmitCheckIn,
+		round:     request.Round, phaseLength: phaseLength, proveRefusal: proveByResult(request.Round),
 		exchange: func(opened *connection) *protocol.Response { return opened.call(request, nil) },
 	})
 }
