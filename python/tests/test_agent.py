@@ -107,7 +107,7 @@ safetensors.numpy.save_file(trained, os.environ["FEDLEDGER_OUTPUT"], {"fedledger
     flags = [f"--model={tmp_path}/model", f"--output={tmp_path}/trained", f"--directory={tmp_path}/demo", "--rounds=2"]
     command = ["fedledger", "demo", *flags, *PLAIN_AVERAGING_FLAGS, "--", sys.executable, "-c", script]
     subprocess.run(command, check=True, timeout=120)
-    assert safetensors.numpy.load_file(tmp_path / "trained").keys() == {"filter", "step"}
+    assert safetensors.numpy.load_file(tmp_path / "trained").keys() == {"filter", "alias", "step"}
     np.testing.assert_allclose(fedledger.load_arrays(tmp_path / "trained")["alias"], weight + 2j, atol=1e-5)
     log = "".join(path.read_text() for path in (tmp_path / "demo/workstations/0").glob("*.log"))
     (warning,) = [line for line in log.splitlines() if "the rule kept" in line]
