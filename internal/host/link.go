@@ -25,7 +25,7 @@ func (rate Rate) ComputeTime(sizeBytes int) time.Duration {
 // LinkRates holds the rates at which the process uses its wide-area link. Both are positive.
 type LinkRates struct {
 	Send, Receive Rate
-	// IsSendMeasured and IsReceiveMeasured are false while the rate is InitialRate or configured.
+	// IsSendMeasured and IsReceiveMeasured are false while the rate is the initial one or configured.
 	IsSendMeasured, IsReceiveMeasured bool
 	// ProvenSend, if not 0, is a lower bound of the uplink's rate, for a time in which Send may be far too high.
 	ProvenSend Rate

@@ -4,6 +4,7 @@ import (
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer/pacing"
@@ -24,6 +25,9 @@ func newLimitPolicy(access *node.Access, self identity.PublicKey) ratelimit.Poli
 	for _, hospital := range context.Membership.Hospitals {
 		if hospital.Name == policy.OwnHospital {
 			policy.OwnQuota = hospital.Quota
+			if hospital.GetLinkMbitPerSecond() < membership.DefaultLinkMbitPerSecond {
+				policy.SlowLinkBytesPerSecond = hospital.GetLinkBytesPerSecond()
+			}
 			if hospital.Key == self && !hospital.IsMember {
 				// The bounds of the deadlines assume that each validator gets its part of the approved link.
 				policy.PeerBytesPerSecond = hospital.GetLinkBytesPerSecond() / int64(policy.HospitalCount)

@@ -64,6 +64,19 @@ func (link *Link) SetValidatorCount(validatorCount int) {
 	link.validatorCount = validatorCount
 }
 
+// LimitInitialRate lowers the rate of each direction to rate, unless it is measured or rate is 0. A start at hundreds of
+// times the link's rate can leave the estimate far too low for the round (journal/trial-of-deadlines.md).
+func (link *Link) LimitInitialRate(rate host.Rate) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	for _, estimator := range []*estimator{&link.uplink.estimator, &link.downlink.estimator} {
+		if !estimator.isMeasured && rate > 0 && rate < estimator.capacity {
+			estimator.capacity = rate
+			estimator.floor = newFloor(rate)
+		}
+	}
+}
+
 // StartRound renews each peer's quota of the bytes that it may send unasked. Further ones get only an idle downlink.
 func (link *Link) StartRound(shardBytes int) {
 	// An honest peer sends at most its ledger quota, its default budgets of 16 batches, two sums and two stripes.
