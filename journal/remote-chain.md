@@ -62,4 +62,4 @@ These runs include the rule that gateways say when they are drained, and the par
 
 A workstation that begins its upload in the last second, while its validator has been silent for about 20 s or more, can still be late: it needs up to 3 s to detect the silence, and the phase does not
 wait for a long-dead gateway. That was 3 of 300 schedules with uploads in the last 15 s, and none of 600 with uploads up to 5 s before the deadline.
-Waiting would add those seconds to every close while a validator is down. The guarantee states the 5 s.
+Waiting would add those seconds to every close while a validator is down. [Early probes](trial-of-deadlines.md) have since cut the 5 s to 1 s.

@@ -173,10 +173,7 @@ func (driver *operationDriver) advanceState() pendingWork {
 	for _, started := range output.Attempts {
 		work.attempts = append(work.attempts, driver.newAttempt(started))
 	}
-	for _, target := range output.Probes {
-		started := &probe{client: driver.client, target: target, connection: pool.takeIdleConnection(target)}
-		go started.checkReadiness()
-	}
+	driver.client.startProbes(output.Probes)
 	pool.closeUnusedConnections()
 	return work
 }

@@ -24,6 +24,14 @@ type probe struct {
 	connection connection
 }
 
+// startProbes needs the pool's mutex.
+func (client *Client) startProbes(targets []validator) {
+	for _, target := range targets {
+		started := &probe{client: client, target: target, connection: client.pool.takeIdleConnection(target)}
+		go started.checkReadiness()
+	}
+}
+
 func (probe *probe) checkReadiness() {
 	pool := probe.client.pool
 	ctx, cancel := context.WithTimeout(pool.ctx, max(failover.MinStallTimeout, pool.silenceTimeout))

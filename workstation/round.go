@@ -33,7 +33,8 @@ type Round struct {
 	// roster is the latest verified one, or nil.
 	roster atomic.Pointer[Roster]
 	// wasCredited reports the credit of an earlier process.
-	wasCredited atomic.Bool
+	wasCredited    atomic.Bool
+	hasBegunUpload atomic.Bool
 }
 
 // Roster describes the workstations that checked in for a round.
@@ -268,7 +269,9 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 		NormBudget: round.participation.GetBudget(), EncodedLimit: round.participation.GetCoordinateLimit(),
 		Weight: weight.SampleCount, WeightCap: uint64(entry.WeightCap), TotalWeight: weight.TotalSampleCount,
 	}
-	round.roster.Store(new(roster))
+	if previous := round.roster.Swap(new(roster)); previous == nil {
+		go round.probeUntilUpload()
+	}
 	return &roster, nil
 }
 

@@ -19,8 +19,8 @@ type gatewayState struct {
 	isSuspended, hasMissingWorkstation, mayServeRemote bool
 	// isDrained is the gateway's last statement. isBusy and, in check-in, hasWaitingWorkstations are current ones.
 	isDrained, isBusy, hasWaitingWorkstations bool
-	// mayHaveLostUploads is set for a gateway that was in service when the uploads began, or later.
-	mayHaveLostUploads bool
+	// mayHaveLostRequests is set for a gateway that was in service when the phase began, or later.
+	mayHaveLostRequests bool
 	// silence is the time since its last heartbeat in service, and waited that since the deadline. Neither includes
 	// the pauses of this validator.
 	silence, waited       time.Duration
@@ -42,9 +42,9 @@ func isAwaited(gateway gatewayState) bool {
 	case gateway.silence < gateway.silenceTimeout:
 		return true
 	}
-	// A workstation notices the failure only when it uploads, which may be just before the deadline. Its gateway may
+	// A workstation notices the failure only with its request, which may be just before the deadline. Its gateway may
 	// also be restarting.
-	return gateway.hasMissingWorkstation && gateway.mayHaveLostUploads &&
+	return gateway.hasMissingWorkstation && gateway.mayHaveLostRequests &&
 		gateway.waited < gateway.silenceTimeout && gateway.silence < 2*gateway.silenceTimeout
 }
 
@@ -75,7 +75,7 @@ func (timer *Timer) updateHolds(own peers.Status) {
 			isDrained:              status.IsDrained(state.Domain.Round, timer.phase),
 			isBusy:                 status.IsBusyIn(state.Domain.Round, timer.phase) && isConnected,
 			hasWaitingWorkstations: isCheckIn && status.HasWaitingWorkstations && isConnected,
-			mayHaveLostUploads:     !isCheckIn && servedAt.After(servedSince),
+			mayHaveLostRequests:    servedAt.After(servedSince),
 			silence:                silence,
 			waited:                 timer.getUsedGrace(now),
 			silenceTimeout:         silenceTimeout,

@@ -86,11 +86,15 @@ func beginLastUpload(t *testing.T) (*nodetest.Cluster, *nodetest.Workstation, no
 	cluster := startSubmitPhase(t)
 	last := cluster.Workstations[len(cluster.Workstations)-1]
 	cluster.Upload(cluster.Workstations[:last.ID]...)
-	cluster.RunFor(last.FetchRoster(last.Home).Remaining - 100*time.Millisecond)
-	session := nodetest.OpenSession(last.Home.Core, last.Key.GetPublicKey())
+	return cluster, last, beginUploadAtTheDeadline(cluster, last)
+}
+
+func beginUploadAtTheDeadline(cluster *nodetest.Cluster, workstation *nodetest.Workstation) nodetest.Session {
+	cluster.RunFor(workstation.FetchRoster(workstation.Home).Remaining - 100*time.Millisecond)
+	session := nodetest.OpenSession(workstation.Home.Core, workstation.Key.GetPublicKey())
 	session.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1}, func(*protocol.Response) {})
 	cluster.RunFor(nodetest.Latency)
-	return cluster, last, session
+	return session
 }
 
 func TestHungWorkstationHoldsTheUploadsForTheGracePeriodAndABatch(t *testing.T) {

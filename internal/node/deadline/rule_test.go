@@ -49,7 +49,7 @@ func TestIsAwaited(t *testing.T) {
 			hasMissingWorkstation: test.flags&missing != 0, mayServeRemote: test.flags&remote != 0,
 			isSuspended: test.flags&suspended != 0, isDrained: test.flags&drained != 0,
 			isBusy:                 test.flags&busy != 0,
-			hasWaitingWorkstations: test.flags&waiting != 0, mayHaveLostUploads: test.flags&served != 0,
+			hasWaitingWorkstations: test.flags&waiting != 0, mayHaveLostRequests: test.flags&served != 0,
 			silence: test.silence, waited: test.waited, silenceTimeout: timeout, bound: bound,
 		})
 		if actual != test.expected {

@@ -20,7 +20,7 @@ type checkInRequest struct {
 // addCheckIn queues a check-in that its own workstation sent. The gateway answers connection only to refuse it.
 //
 // The deadline refuses no check-in, because only the roster tells whether one is late. An own one may have waited in
-// the queue of a busy process, and a remote workstation's may have reached its own gateway in time.
+// the queue of a busy process, and a remote one at its own gateway, which has failed since.
 func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInRequest) {
 	workstation := request.signed.Workstation
 	if original := gateway.members.findEqualCheckIn(request); original != nil {
@@ -29,10 +29,6 @@ func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInReque
 	}
 	if gateway.members.isSuperseded(request.signed) {
 		connection.respond(refuseAsReplaced(workstation))
-		return
-	}
-	hospital := gateway.Round.Directory.GetEligibleHospital(workstation)
-	if gateway.isDue() && hospital >= 0 && hospital != int(gateway.Hospital) {
 		return
 	}
 	member := gateway.admit(connection, workstation, memberVerifying, false)

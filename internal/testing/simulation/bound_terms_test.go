@@ -68,9 +68,18 @@ func (terms boundTerms) addFloods(bytesPerSecond host.Rate) boundTerms {
 	return terms
 }
 
+// addHolds extends grace to the bound H of a liar, beside a silent one with silentCount workstations.
+func (terms boundTerms) addHolds(bytesPerSecond host.Rate, silentCount int) boundTerms {
+	rate := host.UsableShare * bytesPerSecond
+	terms.grace += 3*max(membership.MinBatchTime, rate.ComputeTime(validatorCount*shardBytes)) +
+		rate.ComputeTime(silentCount*modelBytes)
+	return terms
+}
+
 func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
-	fast := computeBoundTerms(fastLink, maxHeadCount)
-	slow := computeBoundTerms(slowLink, maxHeadCount)
+	const hospitalSize = 40
+	fast := computeBoundTerms(fastLink, maxHeadCount).addHolds(fastLink, hospitalSize)
+	slow := computeBoundTerms(slowLink, maxHeadCount).addHolds(slowLink, hospitalSize)
 	t.Logf("terms: %v and %v", fast, slow)
 	page, err := os.ReadFile("../../../docs/guarantees.md")
 	if err != nil {
@@ -86,8 +95,13 @@ func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	// Check-in starts with one ordered step and ends with two. A quota is spent once in a round, so Q counts once.
 	const sealInterval = 5250 * time.Millisecond
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
-	total := sealInterval + slow.grace + 3*slow.ordering + slow.getCloseBound() +
+	checkInHold := time.Duration(settings.GracePeriod) + 3*membership.MinBatchTime
+	closeBound := computeBoundTerms(slowLink, maxHeadCount).addHolds(slowLink, 0).getCloseBound()
+	total := sealInterval + checkInHold + 3*slow.ordering + closeBound +
 		time.Duration(settings.CheckInTimeout+settings.SubmitTimeout)
+	if statement := fmt.Sprintf("thus takes %.0f s", total.Seconds()); !strings.Contains(string(page), statement) {
+		t.Errorf("docs/guarantees.md lacks %q", statement)
+	}
 	if total > time.Duration(settings.RoundPeriod) {
 		t.Errorf("the longest round takes %v, expected at most the period of %v", total, settings.RoundPeriod)
 	}

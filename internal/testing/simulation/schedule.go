@@ -75,6 +75,8 @@ type Hospital struct {
 	RestartInterval time.Duration
 	// CountersignInterval, if not 0, makes all workstations but the first stagger their countersignatures.
 	CountersignInterval time.Duration
+	// CheckInDelays, if not empty, holds for each workstation the time from the opening to its check-in.
+	CheckInDelays []time.Duration
 	// UploadLeads, if not empty, holds for each workstation how long before the deadline it starts its upload.
 	UploadLeads []time.Duration
 	// IsMalicious makes the workstations take turns to upload oversized updates. The validator stays correct.

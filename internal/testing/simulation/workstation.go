@@ -123,6 +123,9 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	}
 	current.participation, current.checkIn = current.makeCheckIn(opening, enrollment)
 	current.opening = &opening.Opening
+	if delays := current.home.hospital.CheckInDelays; len(delays) > 0 {
+		actor.sleep(delays[current.id%len(delays)])
+	}
 	current.misbehaveAtCheckIn(actor, opening, enrollment)
 	response := current.requestWithFailover(actor, current.checkIn)
 	if round := actor.history.rounds[current.round-1]; response.Refusal == nil && round.admittedAt == 0 {
@@ -138,7 +141,7 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	if response.Refusal == nil && current.maskUpdate(actor, response) {
 		actor.sleep(drawDuration(actor.random, time.Millisecond, maxTrainingTime))
 		if leads := current.home.hospital.UploadLeads; len(leads) > 0 {
-			actor.sleep(max(0, current.uploadEnd-leads[current.id%len(leads)]-actor.Elapsed))
+			current.waitUntilUpload(actor, leads[current.id%len(leads)])
 		}
 		if current.home.hospital.DelaysClose {
 			current.startLateChain(actor)
@@ -157,6 +160,20 @@ func (current *participation) takePart(actor *actor, opening *submission.Opening
 	if current.fault == workstationReplays && current.receipt != "" {
 		actor.startActor(current.submitAgain)
 	}
+}
+
+// waitUntilUpload returns lead before the upload deadline, and probes the own gateways meanwhile.
+func (current *participation) waitUntilUpload(caller *actor, lead time.Duration) {
+	deadline := startTime.Add(current.uploadEnd)
+	for _, probeTime := range failover.ListEarlyProbeTimes(caller.getTrueTime(), deadline) {
+		if deadline.Sub(probeTime) > lead {
+			caller.sleep(probeTime.Sub(caller.getTrueTime()))
+			for _, gateway := range current.failover.StartEarlyProbes(probeTime) {
+				caller.startActor(func(prober *actor) { current.probeGateway(prober, gateway) })
+			}
+		}
+	}
+	caller.sleep(max(0, current.uploadEnd-lead-caller.Elapsed))
 }
 
 func (workstation *workstation) makeCheckIn(

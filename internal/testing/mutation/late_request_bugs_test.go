@@ -1,0 +1,22 @@
+package mutation
+
+// lateRequestBugs cost a workstation its credit if it sends a request shortly before a deadline.
+var lateRequestBugs = []bug{{
+	name: "a workstation does not probe before a late upload", file: "client/failover/early_probe.go",
+	original: "return output.Probes", replacement: "return nil",
+	detectors: []string{"testing/simulation.TestUploadInTheLastSecondIsCreditedWheneverItsGatewayHasFailed"},
+}, {
+	name: "a due gateway ignores remote check-ins", file: "node/gateway/check_in.go",
+	original: "member := gateway.admit(",
+	replacement: "if gateway.isDue() && gateway.Round.Directory.GetEligibleHospital(workstation) != " +
+		"int(gateway.Hospital) { return }; member := gateway.admit(",
+	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
+}, {
+	name: "a roster does not wait for a failover", file: "node/deadline/drain.go",
+	original: "servedAt.After(servedSince)", replacement: "!isCheckIn && servedAt.After(servedSince)",
+	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
+}, {
+	name: "the last batch waits for a trickling upload", file: "node/gateway/drain.go",
+	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
+	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},
+}}

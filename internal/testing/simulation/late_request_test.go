@@ -1,0 +1,67 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+const lateRequestTimeout = 40 * time.Second
+
+// sweepGatewayFailures stops the validator of a hospital at each of offsets from the deadline of phase, in each way,
+// with and without a standby. Its workstations send their requests of that phase at leads before the deadline.
+func sweepGatewayFailures(t *testing.T, phase protocol.Phase, offsets, leads []time.Duration) {
+	for _, kind := range []simulation.FaultKind{
+		simulation.FaultCrash, simulation.FaultPause, simulation.FaultIsolation, simulation.FaultSendFailure,
+	} {
+		for _, offset := range offsets {
+			for _, hasStandby := range []bool{false, true} {
+				t.Run(fmt.Sprint(kind, "/", offset, "/hasStandby=", hasStandby), func(t *testing.T) {
+					t.Parallel()
+					schedule, hospital := newStandbySchedule(1, 1)
+					schedule.Settings.CheckInTimeout = membership.Duration(lateRequestTimeout)
+					schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
+					if !hasStandby {
+						hospital.Standby, hospital.IsFirewalled = nil, false
+					}
+					for _, lead := range leads {
+						if phase == protocol.PhaseCheckIn {
+							hospital.CheckInDelays = append(hospital.CheckInDelays, lateRequestTimeout-lead)
+						} else {
+							hospital.UploadLeads = append(hospital.UploadLeads, lead)
+						}
+					}
+					schedule.Faults = []simulation.Fault{{
+						Kind: kind, Round: 1, Phase: phase, Targets: []int{standbyHospital},
+						Delay: lateRequestTimeout + offset, Duration: 3 * time.Minute,
+					}}
+					requireCount(t, runSchedule(t, schedule), "receipts", workstationsPerRound)
+				})
+			}
+		}
+	}
+}
+
+func listSeconds(first, last, step time.Duration) (durations []time.Duration) {
+	for count := first; count <= last; count += step {
+		durations = append(durations, count*time.Second)
+	}
+	return durations
+}
+
+func TestUploadInTheLastSecondIsCreditedWheneverItsGatewayHasFailed(t *testing.T) {
+	t.Parallel()
+	leads := []time.Duration{3 * time.Second, 1500 * time.Millisecond, 700 * time.Millisecond}
+	sweepGatewayFailures(t, protocol.PhaseSubmit, listSeconds(-26, -2, 3), leads)
+}
+
+// A gateway may hold a check-in until the deadline, and reports a lost link after several seconds.
+func TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline(t *testing.T) {
+	t.Parallel()
+	leads := []time.Duration{6 * time.Second, 5 * time.Second, time.Second}
+	sweepGatewayFailures(t, protocol.PhaseCheckIn, listSeconds(-13, 1, 2), leads)
+}
