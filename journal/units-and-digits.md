@@ -55,7 +55,7 @@ These are Chernoff bounds on the probability that one element of size θ·p pass
 | p/2 | 2⁻¹²⁰ | 2⁻⁸⁴·⁸ |
 | p/3 | 2⁻¹²⁸ | 2⁻¹¹⁰ |
 
-So the weakest case is unchanged. That one element is the worst vector is an argument, not a proof: more elements only bring each output nearer to uniform on a subgroup. No person has reviewed it.
+So the weakest case is unchanged. That one element is the worst vector is an argument, not a proof: more elements only bring each output nearer to uniform on a subgroup. [A later trial](trial-of-exact-averaging.md) derives a bound for any vector with such an element. No person has reviewed it.
 
 `Membership.CheckPrecision` refuses what still does not fit, by the quotas, so that no enrollment needs a check. It assumes equal weights. A hospital whose workstations have
 four times the average weight lowers the scale as one of four times the size does. 4 hospitals of 600 with 5 million parameters are refused, at just over 1% or more.

@@ -24,7 +24,8 @@ func (agent *agent) saveHeldUpdate() {
 		return
 	}
 	digestSize := len(wire.Digest{})
-	content := slices.Concat(make([]byte, digestSize), canonical.EncodeJSON(agent.held), []byte("\n"), agent.held.trained)
+	header := append(canonical.EncodeJSON(agent.held), '\n')
+	content := slices.Concat(make([]byte, digestSize), header, agent.held.trained)
 	digest := wire.HashBytes(content[digestSize:])
 	copy(content, digest[:])
 	if err := durable.ReplaceFile(agent.Directory.getHeldUpdatePath(), content, 0o600); err != nil {

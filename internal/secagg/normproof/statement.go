@@ -15,7 +15,7 @@ import (
 const SketchLength = 2 * sketch.RowCount
 
 // MaxBudget is an eighth of the modulus, so the squared limit fits an int64. A vector whose sketch wraps around the
-// field is within it with a probability of at most 2⁻⁸⁴ (journal/units-and-digits.md).
+// field is within it with a probability of below 2⁻⁷⁴ (journal/trial-of-exact-averaging.md).
 const MaxBudget = 1<<28 - 1
 
 // Sketch is a linear image of a vector. Its elements are canonical, unless it is untrusted.
