@@ -46,11 +46,26 @@ which loses credit in outages; and judging progress by shard bytes, because an h
 with 100 million parameters on 30 Mbit/s, with and without a standby. Dividing the link rates by 30 instead of scaling the bodies made votes too slow for the simulator's
 bound on ordering. The simulator also delivered an upload at once at its end, so its gateway saw no progress; it now streams large ones.
 
+## Overload
+
+16 hospitals of 130 workstations ran with a `check_in_timeout` of 2 s, a `submit_timeout` of 3 s, and all validators on one core of a busy machine. Each row is one run of three rounds.
+
+| Code | Warnings "validator is slow" | `check_in_s` | CPU seconds of a round | Correct workstations without credit |
+|---|---|---|---|---|
+| 1aee754 | Not counted | 26 to 36 | 77 to 99 | 359 |
+| 1aee754, again | 8,817 | | | The runner gave up |
+| Drained rule | 9,998 | | | The runner gave up in round 2, around a stall of the whole machine |
+| And check-ins stay at their own gateway | 169 | 9 to 14 | 45 to 82 | 622, at a load average of up to 790 |
+| The same, again | 0 | 9 to 10 | 51 to 57 | 6 |
+
+The requests to other hospitals came after the deadline, and only added load. In the last two runs nobody missed the roster. Of the 622, 370 were refused at the start
+of their upload as late, and the round closed without 252. Whether those had reached their bound was not checked.
+
 ## Costs
 
 - A validator that stops within 10 s of a deadline holds a phase with any dropout until its silence timeout, because it may hold remote uploads.
 - A workstation that stalls in its upload now holds the phase for `grace_period`. Before, the deadline dropped it.
-- With a silent liar beside a busy one, the longest round at 100 Mbit/s no longer fits one period of 600 s.
+- With a silent liar beside a busy one, the longest round at 100 Mbit/s takes 653 s, so it no longer fits one period. A default `submit_timeout` of 3 minutes would restore that.
 
 ## Other fixed times
 
