@@ -87,6 +87,20 @@ var conditionTests = map[string]struct {
 			"#waits tbody tr": markupName + ", hospital-5no quorum35.0 s",
 		},
 	},
+	"two hospitals have held the uploads": {
+		func(ledger *testLedger) {
+			ledger.endRound(auditlog.OutcomePublished, 0)
+			ledger.status.Rounds[0].Waits = []protocol.Wait{{
+				Step: protocol.StepUploadHold, Duration: 19 * time.Second,
+				Hospital: "hospital-5", OtherHospitals: []string{markupName},
+			}}
+		},
+		map[string]string{
+			"#last-wait": "Waited 19.0 s for hospital-5, " + markupName +
+				": held the uploads past their deadline.",
+			"#waits tbody tr": "hospital-5, " + markupName + "held the uploads past their deadline19.0 s",
+		},
+	},
 	"workstations of other hospitals drop out": {
 		func(ledger *testLedger) {
 			ledger.uncreditedStates = map[int]statistics.WorkstationState{6: statistics.StateAbsent}
