@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -33,6 +34,8 @@ type testValidator struct {
 	// Requests for entries before firstServedIndex are refused.
 	firstServedIndex atomic.Int64
 }
+
+func (*testValidator) SetWorkCharger(func(time.Duration)) {}
 
 func (*testValidator) GetUpload() server.Upload { return nil }
 func (*testValidator) Close()                   {}

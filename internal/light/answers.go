@@ -4,29 +4,88 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
 )
 
-// Each function here copies only the verified fields of a validator's answer.
+// readerSource answers one request from the validators' answers, of which it copies only the verified fields.
+type readerSource struct {
+	light   *Node
+	request *session.Request
+}
 
-func (session *Session) answerOpening() *protocol.Response {
-	light := session.light
-	request := session.pending
-	view := light.roles.view
-	if request.IsRoundEnded {
-		return session.proveEndedRound(light.reader.readEndedOpening)
+// OpenSession returns the session of a client that has proved that it holds key.
+func (light *Node) OpenSession(key identity.PublicKey) *session.Session {
+	return light.sessions.OpenSession(key)
+}
+
+func (light *Node) newSource(request *session.Request) session.Source {
+	return readerSource{light, request}
+}
+
+func (source readerSource) PrepareAttempt() {
+	light := source.light
+	_, isWorkstation := light.context.Directory.FindWorkstation(source.request.Key)
+	isFailedProbe := source.request.Operation == protocol.GetStatus && !light.IsReady()
+	if isWorkstation &&
+		(light.describeUnreadiness() != "" || isFailedProbe || light.follower.hasLagged(transfer.StallTimeout)) {
+		light.sessions.RecordWaitingWorkstation()
 	}
+}
+
+func (source readerSource) CheckReadiness(session.Readiness) *protocol.Response {
+	unreadiness := source.light.describeUnreadiness()
+	if unreadiness == "" {
+		return nil
+	}
+	refusal := protocol.Refuse(protocol.RefusalUnavailable, "%s", unreadiness)
+	if exclusion := source.light.exclusion; exclusion != nil {
+		// The opening names the successor to workstations that reach no other hospital.
+		refusal.Opening = exclusion.Opening
+		refusal.Proof = exclusion.Proof
+	}
+	return source.addEpochs(*refusal)
+}
+
+func (source readerSource) IsRefusalDelayed() bool { return false }
+
+func (source readerSource) GetStatus() *protocol.Status { return source.light.GetStatus() }
+
+func (source readerSource) GetModel() wire.Digest { return source.light.roles.view.Opening.Model }
+
+func (source readerSource) GetPosition() (uint64, protocol.Phase) { return source.light.getPosition() }
+
+func (source readerSource) GetGateway() (gateway.Progress, *gateway.Gateway) {
+	return source.light.roles.view, source.light.roles.gateway
+}
+
+func (source readerSource) addEpochs(response protocol.Response) *protocol.Response {
+	verifier := source.light.trust.verifier
+	return source.request.AddEpochs(response, verifier.GetEpoch(), verifier.ListEpochProofs(source.request.KnownEpoch))
+}
+
+func (source readerSource) respond(response protocol.Response) {
+	source.request.Respond(source.addEpochs(response))
+}
+
+func (source readerSource) AnswerOpening() {
+	light := source.light
+	request := source.request
+	view := light.roles.view
 	// The validators disconnect a revoked gateway, which must not offer its last round for ever.
 	if !light.hasQuorum {
-		return session.addEpochs(*protocol.Refuse(protocol.RefusalUnavailable, "the gateway hears no quorum"))
+		source.respond(*protocol.Refuse(protocol.RefusalUnavailable, "the gateway hears no quorum"))
+		return
 	}
 	// The client's prefixes are fetched while the process still enters the round, which saves a round trip.
 	latestRound := max(view.Domain.Round, light.claimedRound)
 	if latestRound < request.Round {
-		return nil
+		return
 	}
 	fetched := light.roles.opening
 	if len(request.KnownSizes) > 0 {
@@ -34,219 +93,125 @@ func (session *Session) answerOpening() *protocol.Response {
 	}
 	// A client that learns of a later epoch refuses the opening.
 	if fetched == nil || latestRound != view.Domain.Round || view.Domain.Epoch != light.trust.verifier.GetEpoch() {
-		return nil
+		return
 	}
 	response := protocol.Response{
 		Opening: light.roles.opening.Opening, Proof: fetched.Proof, Prefixes: fetched.Prefixes, Phase: view.Phase,
-		Enrollment: node.FindEnrollment(view.Context, session.key),
+		Enrollment: request.FindEnrollment(),
 	}
 	gateway.AddOpeningTimes(&response, view.Context, light.Host, light.peers)
-	return session.addEpochs(response)
+	source.respond(response)
 }
 
-func (session *Session) answerRoster() *protocol.Response {
-	light := session.light
+func (source readerSource) AnswerRoster() {
+	light := source.light
 	view := light.roles.view
-	switch roundNumber := session.pending.Round; {
-	case roundNumber < view.Domain.Round:
-		return session.refuseEndedRound()
-	case roundNumber > view.Domain.Round:
-		return nil
-	case view.Phase == protocol.PhaseCheckIn:
-		return session.refuseLostCheckIn()
+	if view.Phase == protocol.PhaseCheckIn {
+		source.refuseLostCheckIn()
+		return
 	}
 	fetched := light.reader.readRoster(view.Opening)
 	timer := light.roles.timer
 	// A guessed deadline could end the workstation's training too early or too late.
 	if fetched == nil || view.Phase == protocol.PhaseSubmit && (timer == nil || !timer.isConfirmed) {
-		return nil
+		return
 	}
 	response := protocol.Response{Roster: fetched.Roster, Proof: fetched.Proof}
 	if timer != nil {
 		response.Remaining = max(0, timer.deadline.Sub(light.Host.Now()))
 	}
-	return session.addEpochs(response)
+	source.respond(response)
 }
 
-func (session *Session) answerResult() *protocol.Response {
-	return session.proveEndedRound(session.light.reader.readResult)
+func (source readerSource) AnswerEndedOpening() {
+	source.proveEndedRound(source.light.reader.readEndedOpening)
 }
 
-func refuseRoundZero() *protocol.Response {
-	return protocol.Refuse(protocol.RefusalInvalid, "round is 0, expected 1 or more")
-}
+func (source readerSource) AnswerResult() { source.proveEndedRound(source.light.reader.readResult) }
 
 // proveEndedRound answers with the proof that read returns, once the requested round has ended.
-func (session *Session) proveEndedRound(read func(roundNumber uint64) *answer) *protocol.Response {
-	light := session.light
-	roundNumber := session.pending.Round
-	if roundNumber == 0 {
-		return refuseRoundZero()
-	}
+func (source readerSource) proveEndedRound(read func(roundNumber uint64) *answer) {
+	light := source.light
+	roundNumber := source.request.Round
 	if roundNumber >= max(light.context.Domain.Round, light.claimedRound) {
-		return nil
+		return
 	}
 	// The client's next request must find the round ended here too, so only the fetch starts early.
-	fetched := read(roundNumber)
-	if fetched == nil || roundNumber >= light.context.Domain.Round {
-		return nil
+	if fetched := read(roundNumber); fetched != nil && roundNumber < light.context.Domain.Round {
+		source.respond(protocol.Response{Proof: fetched.Proof})
 	}
-	return session.addEpochs(protocol.Response{Proof: fetched.Proof})
 }
 
-func (session *Session) refuseEndedRound() *protocol.Response {
-	if session.pending.Round == 0 {
-		return refuseRoundZero()
+func (source readerSource) RefuseEndedRound() {
+	if fetched := source.light.reader.readResult(source.request.Round); fetched != nil {
+		source.respond(*gateway.RefuseAfterResult(fetched.value.(*auditlog.RoundResult)))
 	}
-	fetched := session.light.reader.readResult(session.pending.Round)
-	if fetched == nil {
-		return nil
-	}
-	return session.addEpochs(*gateway.RefuseAfterResult(fetched.value.(*auditlog.RoundResult)))
 }
 
-func (session *Session) answerSubmission() *protocol.Response {
-	roles := session.light.roles
-	view := roles.view
-	request := session.pending
-	workstation, isWorkstation := view.Directory.FindWorkstation(session.key)
-	if !isWorkstation {
-		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
-	}
-	step, response := gateway.SelectStep(view.Domain, view.Phase, view, workstation, request.Request)
-	switch {
-	case step == gateway.StepProveCredit:
-		return session.proveCredit(view.FindCredit(workstation), workstation)
-	case step == gateway.StepSearchEndedRound:
-		return session.searchEndedRound(workstation)
-	case step == gateway.StepForward && !request.isForwarded && roles.gateway != nil:
-		request.isForwarded = true
-		session.connection.Forward(roles.gateway, workstation, request.Request, session.newReply())
-	}
-	return response
+func (source readerSource) AnswerReceipt(workstation uint32) {
+	source.proveCredit(source.light.roles.view.FindCredit(workstation), workstation)
 }
 
-func (session *Session) proveCredit(credit *round.Decision, workstation uint32) *protocol.Response {
-	fetched := session.light.reader.readReceipts(credit)
-	if fetched == nil {
-		return nil
+func (source readerSource) proveCredit(credit *round.Decision, workstation uint32) {
+	if fetched := source.light.reader.readReceipts(credit); fetched != nil {
+		receipt := fetched.value.([]auditlog.Proof)[slices.Index(credit.Credited, workstation)]
+		source.respond(protocol.Response{Proof: &receipt})
 	}
-	receipt := fetched.value.([]auditlog.Proof)[slices.Index(credit.Credited, workstation)]
-	return session.addEpochs(protocol.Response{Proof: &receipt})
 }
 
-// searchEndedRound has a validator search its log only if the events of the round do not give the answer.
-func (session *Session) searchEndedRound(workstation uint32) *protocol.Response {
-	request := session.pending
-	ended := session.light.endedView
+// AnswerEndedReceipt has a validator search its log only if the events of the round do not give the answer.
+func (source readerSource) AnswerEndedReceipt(workstation uint32) {
+	light := source.light
+	request := source.request
+	ended := light.endedView
 	isKnown := ended != nil && ended.Domain.Round == request.Round
 	if isKnown {
 		// A key that has taken another name since that round has another ID now.
-		formerID, wasEnrolled := ended.Directory.FindWorkstation(session.key)
+		formerID, wasEnrolled := ended.Directory.FindWorkstation(request.Key)
 		isKnown = wasEnrolled && formerID == workstation
 	}
 	switch {
-	case request.Operation == protocol.SubmitCheckIn || request.Round == 0:
-		return session.refuseEndedRound()
 	case isKnown && ended.FindCredit(workstation) != nil:
-		return session.proveCredit(ended.FindCredit(workstation), workstation)
+		source.proveCredit(ended.FindCredit(workstation), workstation)
 	case isKnown && ended.Phase == protocol.PhaseRecovery && request.Operation != protocol.GetReceipt:
-		return session.refuseEndedRound()
+		source.RefuseEndedRound()
+	default:
+		name := light.roles.view.Membership.Workstations[workstation].Name
+		if fetched := light.reader.readEndedReceipt(request.Round, request.Key, name); fetched != nil {
+			source.respond(protocol.Response{Refusal: fetched.Refusal, Proof: fetched.Proof})
+		}
 	}
-	name := session.light.roles.view.Membership.Workstations[workstation].Name
-	fetched := session.light.reader.readEndedReceipt(request.Round, session.key, name)
-	if fetched == nil {
-		return nil
-	}
-	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Proof: fetched.Proof})
 }
 
-func (session *Session) answerCheckpoint() *protocol.Response {
-	fetched := session.light.reader.readCheckpoint(session.pending.KnownSize)
-	if fetched == nil {
-		return nil
+func (source readerSource) AnswerCheckpoint() {
+	if fetched := source.light.reader.readCheckpoint(source.request.KnownSize); fetched != nil {
+		source.respond(protocol.Response{Refusal: fetched.Refusal, Checkpoint: fetched.Checkpoint})
 	}
-	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Checkpoint: fetched.Checkpoint})
 }
 
-func (session *Session) answerEntries() *protocol.Response {
-	fetched := session.light.reader.readEntries(session.pending.Start, session.pending.End)
-	if fetched == nil {
-		return nil
+func (source readerSource) AnswerEntries() {
+	if fetched := source.light.reader.readEntries(source.request.Start, source.request.End); fetched != nil {
+		source.respond(protocol.Response{Refusal: fetched.Refusal, Entries: fetched.Entries})
 	}
-	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Entries: fetched.Entries})
 }
 
-func (session *Session) answerModelList() *protocol.Response {
-	fetched := session.light.reader.readModels(session.pending.Round)
-	if fetched == nil {
-		return nil
+func (source readerSource) AnswerModelList() {
+	if fetched := source.light.reader.readModels(source.request.Round); fetched != nil {
+		source.respond(protocol.Response{Refusal: fetched.Refusal, Models: fetched.Models})
 	}
-	return session.addEpochs(protocol.Response{Refusal: fetched.Refusal, Models: fetched.Models})
 }
 
-func (session *Session) answerArtifact() *protocol.Response {
-	light := session.light
-	request := session.pending
-	switch {
-	case light.context.Membership.IsLogOnlyAuditor(session.key):
-		return protocol.Refuse(protocol.RefusalInvalid, "the auditor with key %v may read only the log", session.key)
-	case request.Digest == nil:
-		return protocol.Refuse(protocol.RefusalInvalid, "the request has no digest")
-	case !light.models.Has(light.roles.view.Opening.Model):
-		light.models.reader.isPrefetching = false
+func (source readerSource) FindArtifact() session.ArtifactReader {
+	models := source.light.models
+	digest := *source.request.Digest
+	if !models.Has(source.light.roles.view.Opening.Model) {
+		models.reader.isPrefetching = false
 		return nil // One workstation's downloads must not slow the model that all the others wait for.
 	}
-	if refusal := light.models.fetchArtifact(*request.Digest); refusal != nil {
-		return &protocol.Response{Refusal: refusal}
-	}
-	if light.models.Has(*request.Digest) {
-		session.sendArtifact()
-	}
-	return nil
-}
-
-func (session *Session) sendArtifact() {
-	light := session.light
-	request := session.pending
-	opening := light.roles.view.Opening
-	reply := session.newReply()
-	isPartial := request.HasKeptTensors && *request.Digest == opening.Model
-	request.isAnswering = true
-	build := func() {
-		light.models.Read(*request.Digest, func(data []byte) {
-			switch {
-			case data == nil:
-				request.isAnswering = false // The disk has lost it, so it is fetched again.
-			case isPartial:
-				node.ReplyWithAveragedTensors(light.Host, &opening.Manifest, data, reply)
-			default:
-				reply(&protocol.Response{Body: data})
-			}
-		})
-	}
-	if isPartial && session.ReserveMemory != nil {
-		session.ReserveMemory(protocol.ResponseSize{Bytes: opening.Manifest.GetAveragedSize(), IsBulk: true}, build)
-	} else {
-		build()
-	}
-}
-
-func (session *Session) answerStatus() *protocol.Response {
-	request := session.pending
-	roundNumber, phase := session.light.getPosition()
-	if request.Round == 0 || roundNumber > request.Round || roundNumber == request.Round && phase >= request.Phase {
-		return &protocol.Response{Status: session.light.GetStatus()}
+	if refusal := models.fetchArtifact(digest); refusal != nil {
+		source.request.Respond(&protocol.Response{Refusal: refusal})
+	} else if models.Has(digest) {
+		return models
 	}
 	return nil
-}
-
-func (session *Session) recordFailureReport() *protocol.Response {
-	light := session.light
-	workstation, isWorkstation := light.context.Directory.FindWorkstation(session.key)
-	if !isWorkstation {
-		return protocol.Refuse(protocol.RefusalInvalid, "key %v is not that of a workstation", session.key)
-	}
-	report := session.pending.FailureReport
-	return light.history.failureReports.AddReport(light.context.Domain.Round, workstation, report)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
@@ -45,7 +45,7 @@ func (disk *hangingDisk) Go(work func() func()) {
 func startMemberWithHungDisk(t *testing.T) (*fixture, *hangingDisk) {
 	fixture := newFixture(t)
 	disk := &hangingDisk{}
-	fixture.member.AdjustConfig = func(config *node.Config) {
+	fixture.member.AdjustConfig = func(config *core.Config) {
 		*disk = hangingDisk{Host: config.Host, Store: config.Store}
 		config.Host = disk
 		config.Store = disk

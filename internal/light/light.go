@@ -17,7 +17,8 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
@@ -30,7 +31,9 @@ const tickInterval = 250 * time.Millisecond
 
 // Node is one light gateway. All its methods run on the event loop.
 type Node struct {
-	node.Config
+	core.Config
+	messageTypes wire.MessageTypes
+
 	self     identity.PublicKey
 	peers    *peers.Table
 	trust    *trust
@@ -40,7 +43,7 @@ type Node struct {
 	updates  *host.Debouncer
 	history  history
 	rollback rollbackDetector
-	slowLink node.SlowLinkDetector
+	slowLink core.SlowLinkDetector
 
 	addressSearch addressSearch
 	lostEpoch     lostEpochDetector
@@ -61,21 +64,21 @@ type Node struct {
 	// endedView is that of the round that the process followed before the current one, or nil.
 	endedView *round.HospitalView
 
-	access     *node.Access
+	access     *core.Access
 	validators []auditlog.EpochValidator
 	heartbeats peers.Schedule
-	waiting    []*Session
-	// workstationRefusedAt is when a workstation last found this process not ready.
-	workstationRefusedAt time.Time
+	sessions   *session.Manager
 }
 
 // New returns a light gateway that does nothing before Start. It ignores the share keys and ledger options of config.
-func New(config node.Config) *Node {
+// messageTypes is the validators' table of messages.
+func New(config core.Config, messageTypes wire.MessageTypes) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	light := &Node{Config: config, self: config.Key.GetPublicKey(), history: newHistory()}
+	light := &Node{Config: config, messageTypes: messageTypes, self: config.Key.GetPublicKey(), history: newHistory()}
 	light.peers = peers.NewTable(config.Host, light.self, config.TimeoutFactor)
 	light.history.participations = statistics.NewHistoryFetcher(statistics.LoadHistory(nil), config.Host, light.peers,
 		light.self)
+	light.sessions = session.NewManager(config.Host, func() *core.Access { return light.access }, light.newSource)
 	light.updates = host.NewDebouncer(config.Host, light.update)
 	return light
 }
@@ -117,10 +120,7 @@ func (light *Node) update() {
 		light.history.update(light)
 		light.updateSlowLink()
 	}
-	for _, session := range slices.Clone(light.waiting) {
-		session.advance()
-	}
-	light.waiting = slices.DeleteFunc(light.waiting, func(session *Session) bool { return session.pending == nil })
+	light.sessions.AnswerRequests()
 	light.reader.update()
 	light.models.reader.update()
 	light.sendHeartbeats()
@@ -205,14 +205,20 @@ func (light *Node) updateAccess() {
 	light.applyFormerAddresses(validators)
 	if bootstrap := light.BootstrapPeer; bootstrap != nil && light.roles == nil {
 		position := len(validators)
-		if node.IsBootstrapAddressPreferred(light.Host.Now()) {
+		if core.IsBootstrapAddressPreferred(light.Host.Now()) {
 			position = 0
 		}
 		validators = slices.Insert(validators, position, *bootstrap)
 	}
 	if light.access == nil || !slices.Equal(validators, light.validators) {
 		light.validators = validators
-		light.access = node.NewLightAccess(light.self, light.context, validators)
+		light.access = &core.Access{
+			Peers: map[identity.PublicKey]string{}, Context: light.context, Self: light.self, IsLight: true,
+			MaxBodyBytes: max(core.MinBodyBytes, light.context.MaxArtifactBytes),
+		}
+		for _, validator := range validators {
+			light.access.AddPeer(validator.Key, validator.Address)
+		}
 		light.SetAccess(light.access)
 	}
 }

@@ -109,22 +109,21 @@ func (roles *roles) discardDeniedEvents() {
 	maps.DeleteFunc(light.follower.reports, func(_ identity.PublicKey, stated *report) bool {
 		return stated.Round == view.Domain.Round
 	})
-	for _, session := range light.waiting {
-		if session.pending != nil && session.pending.Operation == protocol.SubmitCheckIn {
-			session.pending.isForwarded = false
+	for request := range light.sessions.IterateRequests {
+		if request.Operation == protocol.SubmitCheckIn {
+			request.IsForwarded = false
 		}
 	}
 }
 
-// refuseLostCheckIn returns nil unless the check-in of the workstation that asks for the roster may be lost. The client
+// refuseLostCheckIn refuses the request for the roster if the workstation's check-in may be lost. The client
 // repeats it after the refusal.
-func (session *Session) refuseLostCheckIn() *protocol.Response {
-	roles := session.light.roles
+func (source readerSource) refuseLostCheckIn() {
+	roles := source.light.roles
 	view := roles.view
-	workstation, isWorkstation := view.Directory.FindWorkstation(session.key)
-	if !roles.audit.hasDiscardedEvents || !isWorkstation || view.HasCompleted(protocol.PhaseCheckIn, workstation) {
-		return nil
+	workstation, isWorkstation := view.Directory.FindWorkstation(source.request.Key)
+	if roles.audit.hasDiscardedEvents && isWorkstation && !view.HasCompleted(protocol.PhaseCheckIn, workstation) {
+		source.request.Refuse(protocol.RefusalUnavailable,
+			"the validators no longer state the check-in of workstation %d for round %d", workstation, view.Domain.Round)
 	}
-	return protocol.Refuse(protocol.RefusalUnavailable,
-		"the validators no longer state the check-in of workstation %d for round %d", workstation, view.Domain.Round)
 }

@@ -7,7 +7,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
@@ -20,7 +19,7 @@ func (light *Node) HandleMessage(from identity.PublicKey, message wire.Message) 
 	if _, isPeer := light.access.Peers[from]; !isPeer {
 		return
 	}
-	_, err := node.MessageTypes.DecodeMessage(&message)
+	_, err := light.messageTypes.DecodeMessage(&message)
 	if err == nil {
 		err = light.routeMessage(from, message)
 	}
@@ -118,7 +117,7 @@ func (light *Node) HandlePeerVersion(key identity.PublicKey, version int) {
 func (light *Node) getPeerStatus() peers.Status {
 	status := peers.Status{Epoch: light.trust.verifier.GetEpoch()}
 	status.Round, status.Phase = light.getPosition()
-	status.HasWaitingWorkstations = light.Host.Now().Sub(light.workstationRefusedAt) < light.peers.GetContactTimeout()
+	status.HasWaitingWorkstations = light.sessions.HasWaitingWorkstations(light.peers.GetContactTimeout())
 	status.IsOutOfService = light.describeUnreadiness() != "" || !light.peers.IsHeardByQuorum(light.context.Committee)
 	if roles := light.roles; roles != nil {
 		status.Height = roles.eventCount

@@ -7,7 +7,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -18,7 +18,7 @@ import (
 // outbox implements gateway.Ledger. It signs each certificate as a payload of the gateway's own quota and sends it to
 // all validators, each of which then replaces a leader that leaves it out. So no f validators can censor it.
 type outbox struct {
-	config  *node.Config
+	config  *core.Config
 	view    *round.HospitalView
 	self    identity.GatewayIndex
 	entries []*outboxEntry

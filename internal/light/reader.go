@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
@@ -93,7 +92,7 @@ type lookup struct {
 }
 
 func newReader(light *Node, kind wire.Kind) *reader {
-	answerKind := node.MessageTypes[kind].AnswerKind
+	answerKind := light.messageTypes[kind].AnswerKind
 	inbox := transfer.Inbox{Host: light.Host, TimeoutFactor: light.TimeoutFactor, Kind: answerKind}
 	return &reader{
 		light: light, kind: kind, fetcher: transfer.NewFetcher(inbox), lookups: map[wire.Digest]*lookup{},

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 )
 
 func TestInspectionHasARollbackToTheCurrentModel(t *testing.T) {
@@ -21,7 +21,7 @@ func TestInspectionHasARollbackToTheCurrentModel(t *testing.T) {
 		fixture.ApproveChange(change)
 		fixture.waitForEndedRounds(index + 1)
 	}
-	for name, inspect := range map[string]func() *node.Inspection{
+	for name, inspect := range map[string]func() *core.Inspection{
 		"validator": validator.Inspect, "member": fixture.member.Core.Inspect,
 	} {
 		inspect()

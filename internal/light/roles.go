@@ -2,7 +2,7 @@ package light
 
 import (
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -94,7 +94,7 @@ func (roles *roles) openGateway() {
 		RequestUpdate:     light.updates.Request,
 		TimeoutFactor:     light.TimeoutFactor,
 		Spool:             light.Spool,
-		UpdateMemoryBytes: node.ComputeUpdateMemoryBytes(view.Context, roles.self, light.WorkingSetBytes),
+		UpdateMemoryBytes: core.ComputeUpdateMemoryBytes(view.Context, roles.self, light.WorkingSetBytes),
 		Round:             view.Context,
 		Phase:             view.Phase,
 		Roster:            view.Roster,

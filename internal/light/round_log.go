@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/node/statistics"
 )
 
-// roundLog implements node.LogReader with only the opening and the result of each of the latest rounds.
+// roundLog implements core.LogReader with only the opening and the result of each of the latest rounds.
 type roundLog map[uint64][][]byte
 
 func (log roundLog) addEntry(roundNumber uint64, proof *auditlog.Proof) {
@@ -17,13 +17,13 @@ func (log roundLog) addEntry(roundNumber uint64, proof *auditlog.Proof) {
 	maps.DeleteFunc(log, func(held uint64, _ [][]byte) bool { return held+statistics.HistoryRoundCount < roundNumber })
 }
 
-// ListRound implements node.LogReader.
+// ListRound implements core.LogReader.
 func (log roundLog) ListRound(roundNumber uint64) (start int64, entries [][]byte) {
 	return 0, log[roundNumber]
 }
 
-// Prove implements node.LogReader.
+// Prove implements core.LogReader.
 func (roundLog) Prove(int64, string) (*auditlog.Proof, error) { return nil, logstore.ErrAbsent }
 
-// CountMissing implements node.LogReader. A light gateway fetches no log.
+// CountMissing implements core.LogReader. A light gateway fetches no log.
 func (roundLog) CountMissing() int64 { return 0 }

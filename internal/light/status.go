@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -25,12 +25,11 @@ type history struct {
 	participations *statistics.HistoryFetcher
 	log            roundLog
 	replacements   replacementTracker
-	failureReports node.FailureReports
 	peerVersions   map[identity.PublicKey]int
 }
 
 func newHistory() history {
-	return history{log: roundLog{}, failureReports: node.FailureReports{}, peerVersions: map[identity.PublicKey]int{}}
+	return history{log: roundLog{}, peerVersions: map[identity.PublicKey]int{}}
 }
 
 // beginRound starts the record of view. ended is the view of the previous record, or nil.
@@ -167,12 +166,12 @@ func (light *Node) GetStatus() *protocol.Status {
 }
 
 // Inspect returns the gateway's current state.
-func (light *Node) Inspect() *node.Inspection {
-	inspection := &node.Inspection{
+func (light *Node) Inspect() *core.Inspection {
+	inspection := &core.Inspection{
 		Status: light.GetStatus(), Membership: light.context.Membership,
 		Log:            maps.Clone(light.history.log),
 		EndedRounds:    light.history.participations.ListParticipations(),
-		FailureReports: maps.Clone(light.history.failureReports),
+		FailureReports: maps.Clone(light.sessions.FailureReports),
 	}
 	if roles := light.roles; roles == nil {
 		// Monitoring describes the last one.

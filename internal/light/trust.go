@@ -7,7 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
@@ -18,7 +18,7 @@ import (
 // trust holds the epochs that the process has verified. After auditlog.TrustPeriod without a quorum, the keys of its
 // latest epoch may all be faulty, so it gives every validator the time to prove a later one before it serves.
 type trust struct {
-	config   *node.Config
+	config   *core.Config
 	peers    *peers.Table
 	verifier *auditlog.Verifier
 	// conflict is nil unless two different ends of one epoch are certified.
@@ -36,12 +36,12 @@ type poll struct {
 	sentAt time.Time
 }
 
-func loadTrust(config *node.Config, table *peers.Table, confirmedAt time.Time) (*trust, error) {
+func loadTrust(config *core.Config, table *peers.Table, confirmedAt time.Time) (*trust, error) {
 	proofs, err := config.TrustStore.LoadEpochs()
 	if err != nil {
 		return nil, err
 	}
-	verifier, err := node.LoadVerifier(config.Genesis, proofs)
+	verifier, err := core.LoadVerifier(config.Genesis, proofs)
 	if err != nil {
 		return nil, err
 	}

@@ -4,40 +4,20 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
-const (
-	// minBodyBytes holds the snapshot of the largest membership with the most open proposals.
-	minBodyBytes = 64 << 20
-	// bootstrapPeriodSeconds is how long each of two addresses of the bootstrap peer is tried.
-	bootstrapPeriodSeconds = 3
-	// departureTimeout lets a departed validator learn of its departure, and ends its access if the round is idle.
-	departureTimeout = 30 * time.Second
-)
+// departureTimeout lets a departed validator learn of its departure, and ends its access if the round is idle.
+const departureTimeout = 30 * time.Second
 
-// Access says who may connect during one round. It is immutable.
-type Access struct {
-	// Peers holds the address of each other validator and, for a validator, "" for each light gateway.
-	Peers map[identity.PublicKey]string
-	// MaxBodyBytes bounds the body of a peer's message.
-	MaxBodyBytes int
-
+// validatorAccess adds what only a validator knows about its peers. It is immutable.
+type validatorAccess struct {
+	core.Access
 	// peerKeys lists the validators in Peers, and lightKeys the light gateways.
 	peerKeys, lightKeys []identity.PublicKey
-	// replacedKeys lists the replaced gateways of members, which are in Peers too.
-	replacedKeys []identity.PublicKey
-	// isLight reports that this process is a light gateway.
-	isLight bool
-
-	self    identity.PublicKey
-	context *round.Context
-	// verifier is nil at a light gateway.
-	verifier *auditlog.Verifier
 	// bootstrapPriority is 0 without a bootstrap peer, 1 if the ledger's address of it is used, and 2 if the configured
 	// one is.
 	bootstrapPriority int
@@ -53,22 +33,24 @@ func (node *Node) updateAccess() {
 	_, maxArtifactBytes := node.listArtifacts()
 	// The snapshot of an investigation has two polynomials and a few digests for each credited workstation.
 	memberBytes := 2*escrow.PointLength*context.Scheme.Threshold + 512
-	maxSnapshotBytes := minBodyBytes + memberBytes*len(context.Membership.Workstations)
-	access := &Access{MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), self: node.self, context: context}
-	access.verifier = node.certifier.GetVerifier()
+	maxSnapshotBytes := core.MinBodyBytes + memberBytes*len(context.Membership.Workstations)
+	access := &validatorAccess{Access: core.Access{
+		MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), Self: node.self, Context: context,
+		Verifier: node.certifier.GetVerifier(),
+	}}
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {
 		access.bootstrapPriority = 1
-		if IsBootstrapAddressPreferred(node.Host.Now()) {
+		if core.IsBootstrapAddressPreferred(node.Host.Now()) {
 			access.bootstrapPriority = 2
 		}
 	}
-	isSameRound := previous != nil && previous.context == context
+	isSameRound := previous != nil && previous.Context == context
 	access.admitsDeparted = len(context.Snapshot.Departed) > 0 &&
 		(!isSameRound || node.isEpochUnproven() ||
 			node.Host.Now().Sub(node.openedAt) < departureTimeout)
-	access.replacedKeys = node.listReplacedGateways(previous)
-	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes && previous.verifier == access.verifier &&
-		slices.Equal(previous.replacedKeys, access.replacedKeys) &&
+	access.ReplacedKeys = node.listReplacedGateways(previous)
+	if isSameRound && previous.MaxBodyBytes == access.MaxBodyBytes && previous.Verifier == access.Verifier &&
+		slices.Equal(previous.ReplacedKeys, access.ReplacedKeys) &&
 		previous.bootstrapPriority == access.bootstrapPriority && previous.admitsDeparted == access.admitsDeparted {
 		return
 	}
@@ -91,60 +73,25 @@ func (node *Node) updateAccess() {
 		access.addBootstrapPeer(node.BootstrapPeer.Key, node.BootstrapPeer.Address)
 	}
 	access.addLightGateways()
-	for _, key := range access.replacedKeys {
+	for _, key := range access.ReplacedKeys {
 		access.Peers[key] = ""
 	}
 	node.access = access
 	node.forgetRemovedGateways(previous)
-	node.SetAccess(access)
-}
-
-// IsBootstrapAddressPreferred alternates between the configured address of the bootstrap peer and that on the ledger,
-// because either may be outdated.
-func IsBootstrapAddressPreferred(now time.Time) bool { return now.Unix()/bootstrapPeriodSeconds%2 == 1 }
-
-// NewLightAccess returns the access of the light gateway with key self. The first address of each validator applies.
-func NewLightAccess(self identity.PublicKey, context *round.Context, validators []auditlog.EpochValidator) *Access {
-	access := &Access{
-		Peers: map[identity.PublicKey]string{}, MaxBodyBytes: max(minBodyBytes, context.MaxArtifactBytes),
-		isLight: true, self: self, context: context,
-	}
-	for _, validator := range validators {
-		access.addPeer(validator.Key, validator.Address)
-	}
-	return access
+	node.SetAccess(&access.Access)
 }
 
 // addLightGateways gives them no address, because they dial the validators.
-func (access *Access) addLightGateways() {
-	for _, key := range membership.ListLightGateways(access.context.Membership.Hospitals) {
-		if _, isListed := access.Peers[key]; !isListed && key != access.self {
-			access.Peers[key] = ""
+func (access *validatorAccess) addLightGateways() {
+	for _, key := range membership.ListLightGateways(access.Context.Membership.Hospitals) {
+		if access.AddPeer(key, "") {
 			access.lightKeys = append(access.lightKeys, key)
 		}
 	}
 }
 
-// IsLightPeer reports whether key is that of an enrolled light gateway in Peers.
-func (access *Access) IsLightPeer(key identity.PublicKey) bool {
-	address, isPeer := access.Peers[key]
-	return isPeer && address == "" && !access.isReplacedGateway(key)
-}
-
-func (access *Access) addPeer(key identity.PublicKey, address string) {
-	if _, isListed := access.Peers[key]; !isListed && key != access.self {
-		access.Peers[key] = address
+func (access *validatorAccess) addPeer(key identity.PublicKey, address string) {
+	if access.AddPeer(key, address) {
 		access.peerKeys = append(access.peerKeys, key)
 	}
-}
-
-// IsClient reports whether key is that of an enrolled workstation, an auditor or a gateway. A light gateway admits no
-// other hospital.
-func (access *Access) IsClient(key identity.PublicKey) bool {
-	if hospital := access.GetHospital(key); hospital != "" {
-		return !access.isLight || hospital == access.GetHospital(access.self)
-	}
-	return key == access.self ||
-		slices.ContainsFunc(access.context.Membership.Auditors,
-			func(auditor membership.Auditor) bool { return auditor.Key == key })
 }

@@ -16,10 +16,10 @@ var kindsFromSource = []wire.Kind{
 
 // addBootstrapPeer follows the addition of all validators. A key that is not among them is only a source: it may have
 // joined since the local state, but it may as well have been removed.
-func (access *Access) addBootstrapPeer(key identity.PublicKey, address string) {
+func (access *validatorAccess) addBootstrapPeer(key identity.PublicKey, address string) {
 	_, isValidator := access.Peers[key]
 	switch {
-	case key == access.self:
+	case key == access.Self:
 	case !isValidator:
 		access.addPeer(key, address)
 		access.sourceKey = key
@@ -29,9 +29,9 @@ func (access *Access) addBootstrapPeer(key identity.PublicKey, address string) {
 }
 
 // isKindAllowed reports whether the peer with key may send messages of kind.
-func (access *Access) isKindAllowed(key identity.PublicKey, kind wire.Kind) bool {
+func (access *validatorAccess) isKindAllowed(key identity.PublicKey, kind wire.Kind) bool {
 	switch {
-	case access.isReplacedGateway(key):
+	case access.IsReplacedGateway(key):
 		return kind == wire.KindQuery
 	case key == access.sourceKey:
 		return slices.Contains(kindsFromSource, kind)

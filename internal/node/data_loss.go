@@ -40,13 +40,13 @@ func (node *Node) logAwaitedHospitals() {
 	node.loggedAwaitedHospitals = names
 }
 
-func (session *Session) answerLossConfirmation() {
-	err := session.node.confirmLoss(session.pending.Hospitals)
+func (source *logSource) AnswerLossConfirmation() {
+	err := source.node.confirmLoss(source.request.Hospitals)
 	if err != nil {
-		session.respond(protocol.Refuse(protocol.RefusalInvalid, "%v", err))
+		source.request.Refuse(protocol.RefusalInvalid, "%v", err)
 		return
 	}
-	session.respond(&protocol.Response{Status: session.node.GetStatus()})
+	source.request.Respond(&protocol.Response{Status: source.node.GetStatus()})
 }
 
 // confirmLoss lets the validator go on without the data of the hospitals with names, or of those named earlier.

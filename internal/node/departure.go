@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -97,4 +98,23 @@ func (detector *departureDetector) isFounder() bool {
 		}
 	}
 	return true
+}
+
+// HandleDepartureProof verifies what a peer has sent with its refusal of this validator's key.
+func (node *Node) HandleDepartureProof(encoded []byte) {
+	trusted, departure := node.certifier.GetVerifier(), &node.roleManager.departure
+	node.Host.Go(func() func() {
+		var proofs []auditlog.Proof
+		if json.Unmarshal(encoded, &proofs) != nil {
+			return nil
+		}
+		extended, err := trusted.ExtendStrict(proofs)
+		if err != nil || extended.GetCommittee().FindIndex(node.self) >= 0 {
+			return nil
+		}
+		return func() {
+			departure.provenEpoch = max(departure.provenEpoch, extended.GetEpoch())
+			node.requestUpdate(0)
+		}
+	})
 }

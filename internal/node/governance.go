@@ -61,7 +61,7 @@ func (node *Node) recordActionOutcomes() {
 	if node.roleManager.roles == nil {
 		return
 	}
-	for task := range node.waiting.iterateOperatorTasks {
+	for task := range node.iterateOperatorTasks {
 		hospital := cmp.Or(task.member, new(node.roleManager.roles.self.GetHospital()))
 		outcome, isFound := node.state.Governance.FindOutcome(*hospital, task.nonce)
 		if isFound && task.outcome == nil {
@@ -78,7 +78,7 @@ func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 		digests = append(digests, change.Model)
 		maxSizeBytes = max(maxSizeBytes, node.actions.getFileSize(change.Manifest))
 	}
-	for task := range node.waiting.iterateOperatorTasks {
+	for task := range node.iterateOperatorTasks {
 		if task.model != nil {
 			addModel(task.model)
 		}

@@ -27,7 +27,7 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 		Phase:                 sender.state.Phase,
 		ReceiveBytesPerSecond: uint64(sender.Host.GetLinkRates().Receive),
 	}
-	status.HasWaitingWorkstations = sender.lag.hasWaitingWorkstations()
+	status.HasWaitingWorkstations = sender.sessions.HasWaitingWorkstations(sender.peers.GetContactTimeout())
 	roles := sender.roleManager.roles
 	status.IsOutOfService = roles == nil || sender.lag.isInEndedPhase() ||
 		!sender.peers.IsHeardByQuorum(sender.state.Committee)

@@ -3,58 +3,17 @@ package node
 import (
 	"maps"
 	"slices"
-	"time"
 
-	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// LogReader is the part of a logstore.Log that monitoring reads.
-type LogReader interface {
-	ListRound(round uint64) (start int64, entries [][]byte)
-	Prove(index int64, checkpoint string) (*auditlog.Proof, error)
-	CountMissing() int64
-}
-
-// Inspection is what the dashboard and the metrics read. It is safe to use outside the event loop.
-type Inspection struct {
-	Status *protocol.Status
-	// Membership is that of the round in progress. It is immutable.
-	Membership *membership.Membership
-	// Deadline is the local deadline of the phase. It is zero while no timer runs.
-	Deadline time.Time
-	Log      LogReader
-	// Checkpoint covers the first Status.CheckpointSize entries, and Epochs proves its validators from the genesis on.
-	Checkpoint string
-	Epochs     []auditlog.Proof
-	// HasTooFewWorkstations reports that the round must abort even if all take part. Only a validator knows that.
-	HasTooFewWorkstations bool
-	// NormLimit is that of the round in progress.
-	NormLimit  float64
-	Evaluation protocol.EvaluationSummary
-	// Models holds the retained models, of which the last is that of the round in progress.
-	Models []protocol.RetainedModel
-	// Members describes the gateways of the hospitals without a validator.
-	Members []protocol.PeerHealth
-	// GuiltyHospitals lists the verdicts that the round in progress has logged, which are for the previous round.
-	GuiltyHospitals []string
-	// EndedRounds holds the latest consecutive rounds whose participation is known, oldest first.
-	EndedRounds  []statistics.Participation
-	CurrentRound statistics.Participation
-	// FailureReports holds the latest report of each of this hospital's workstations, by ID.
-	FailureReports map[uint32]protocol.FailureReport
-	OpenProposals  []governance.Proposal
-	// ClosedProposals holds the latest ones, oldest first. A light gateway knows none.
-	ClosedProposals []governance.Proposal
-}
-
 // Inspect returns the validator's current state. It does not read the disk.
-func (node *Node) Inspect() *Inspection {
+func (node *Node) Inspect() *core.Inspection {
 	state := node.state
-	inspection := &Inspection{
+	inspection := &core.Inspection{
 		Status:     node.GetStatus(),
 		Membership: state.Membership,
 		Log:        node.log,
@@ -66,7 +25,7 @@ func (node *Node) Inspect() *Inspection {
 		GuiltyHospitals: slices.Clone(state.ListGuiltyHospitals()),
 		EndedRounds:     node.participations.ListParticipations(),
 		CurrentRound:    statistics.NewParticipation(state),
-		FailureReports:  maps.Clone(node.failureReports),
+		FailureReports:  maps.Clone(node.sessions.FailureReports),
 		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),
 		ClosedProposals: slices.Clone(state.Snapshot.Governance.Closed),
 

@@ -1,31 +1,31 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/node/peers"
 )
 
-// lagDetector tracks whether this validator is behind the others, and whether its workstations wait because of that.
+// lagDetector tracks whether this validator is behind the others.
 type lagDetector struct {
 	*replica
 	phaseLagSince time.Time
-	// workstationRefusedAt is when a workstation of the own hospital last found this node not ready.
-	workstationRefusedAt time.Time
 }
 
 // updatePhaseLag notes since when f+1 validators, and so an honest one, have been beyond this node's phase.
-func (detector *lagDetector) updatePhaseLag(waiting sessionList) {
+func (detector *lagDetector) updatePhaseLag() {
 	state := detector.state
 	isInLaterRound := func(status peers.Status) bool { return status.Round > state.Domain.Round }
 	isAhead := func(status peers.Status) bool {
 		return isInLaterRound(status) || status.Round == state.Domain.Round && status.Phase > state.Phase
 	}
 	// A workstation that waits here for a round that has opened must not miss it while this node still counts as ready.
-	if detector.peers.IsConfirmed(state.Committee, isInLaterRound) &&
-		slices.ContainsFunc(waiting, (*Session).isOwnWorkstation) {
-		detector.recordWaitingWorkstation()
+	if detector.peers.IsConfirmed(state.Committee, isInLaterRound) {
+		for request := range detector.sessions.IterateRequests {
+			if request.IsFromOwnWorkstation() {
+				detector.sessions.RecordWaitingWorkstation()
+			}
+		}
 	}
 	switch {
 	case !detector.peers.IsConfirmed(state.Committee, isAhead):
@@ -42,11 +42,11 @@ func (detector *lagDetector) isInEndedPhase() bool {
 		detector.Host.Now().Sub(detector.phaseLagSince) > detector.peers.GetContactTimeout()
 }
 
-func (detector *lagDetector) recordWaitingWorkstation() {
-	detector.workstationRefusedAt = detector.Host.Now()
-}
-
-func (detector *lagDetector) hasWaitingWorkstations() bool {
-	// The contact timeout covers a workstation's longest backoff, and its requests up to the check-in.
-	return detector.Host.Now().Sub(detector.workstationRefusedAt) < detector.peers.GetContactTimeout()
+func (node *Node) updateSlowLink() {
+	roles := node.roleManager.roles
+	var roundTrip time.Duration
+	if roles != nil && node.peers.IsConnected(node.state.Membership.Hospitals[roles.self.GetHospital()].Standby.Key) {
+		roundTrip = node.ledger.MeasureRoundTrip(peers.IdleInterval)
+	}
+	node.slowLink.RecordRoundTrip(node.Host.Now(), roundTrip)
 }

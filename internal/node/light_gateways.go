@@ -67,7 +67,7 @@ func (sender *heartbeatSender) sendLightHeartbeats(status peers.Status) {
 	previousPosition := sender.lightHeartbeats.position
 	recipients := sender.lightHeartbeats.selectRecipients(sender.access.lightKeys, sender.state, status, intervalStart)
 	if sender.lightHeartbeats.position != previousPosition {
-		sender.sendStatus(sender.access.replacedKeys...)
+		sender.sendStatus(sender.access.ReplacedKeys...)
 	}
 	// A light gateway dials and greets first, so nothing is queued for one that is down.
 	sender.sendStatus(slices.DeleteFunc(recipients, func(key identity.PublicKey) bool {
@@ -112,13 +112,13 @@ func (sender *heartbeatSender) resendDiscardedEvents(key identity.PublicKey, sta
 }
 
 // forgetRemovedGateways bounds the memory that a hospital can fill by enrolling a new key in each round.
-func (node *Node) forgetRemovedGateways(previous *Access) {
+func (node *Node) forgetRemovedGateways(previous *validatorAccess) {
 	if previous == nil {
 		return
 	}
-	for _, key := range slices.Concat(previous.lightKeys, previous.replacedKeys) {
+	for _, key := range slices.Concat(previous.lightKeys, previous.ReplacedKeys) {
 		_, isPeer := node.access.Peers[key]
-		if !isPeer || node.access.isReplacedGateway(key) && !previous.isReplacedGateway(key) {
+		if !isPeer || node.access.IsReplacedGateway(key) && !previous.IsReplacedGateway(key) {
 			node.peers.Forget(key)
 			node.ledger.ForgetPeer(key)
 			node.queries.forgetGateway(key)

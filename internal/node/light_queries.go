@@ -8,26 +8,16 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// queryOperations lists the operations of each kind of protocol.Query. None changes any state.
-var queryOperations = map[wire.Kind][]protocol.Operation{
-	wire.KindArtifactQuery: {protocol.GetArtifact},
-	wire.KindQuery: {
-		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
-		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead, protocol.GetStatus,
-	},
-}
-
 // queryServer answers the queries of light gateways through the sessions that also serve clients.
 type queryServer struct {
 	node *Node
-	// handleRequest is Session.HandleRequest. A direct call would make the initialization of routes cyclic.
-	handleRequest func(*Session, *protocol.Request, func(*protocol.Response))
 	// sessions holds those with a pending request.
-	sessions map[queryID]*Session
+	sessions map[queryID]*session.Session
 	// bulkBuilds holds the responses that read much of the log, in order of arrival. Only the first is being built, so
 	// all light gateways together get one core and the memory of one such response.
 	bulkBuilds []func()
@@ -42,25 +32,25 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 	node := server.node
 	hospital := node.access.GetHospital(from)
 	client := query.Client
-	if node.access.isReplacedGateway(from) && node.isOpeningQuery(query) {
+	if node.access.IsReplacedGateway(from) && node.isOpeningQuery(query) {
 		client = node.self
 	} else if !node.access.IsLightPeer(from) || node.access.GetHospital(query.Client) != hospital ||
-		!slices.Contains(queryOperations[message.Kind], query.Request.Operation) {
+		!session.IsQuery(message.Kind, query.Request.Operation) {
 		return fmt.Errorf("query has operation %d for key %v, expected a read by a light gateway for hospital %q",
 			query.Request.Operation, query.Client, hospital)
 	}
 	id := queryID{from, message.Kind}
 	if earlier := server.sessions[id]; earlier != nil {
 		// A worker cannot be canceled, so replacing its query would let one gateway start any number of them.
-		if earlier.pending.isAnswering {
+		if earlier.IsAnswering() {
 			return nil
 		}
 		earlier.Close()
 	}
-	session := node.OpenSession(client)
-	server.sessions[id] = session
+	opened := node.OpenSession(client)
+	server.sessions[id] = opened
 	isBulk := false
-	session.ReserveMemory = func(size protocol.ResponseSize, build func()) {
+	opened.ReserveMemory = func(size protocol.ResponseSize, build func()) {
 		// All downloads of an artifact share one copy.
 		isBulk = size.IsBulk && message.Kind == wire.KindQuery
 		if isBulk {
@@ -71,7 +61,7 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 	}
 	request := query.Request
 	request.HasKeptTensors = false
-	server.handleRequest(session, &request, func(response *protocol.Response) {
+	opened.HandleRequest(&request, func(response *protocol.Response) {
 		delete(server.sessions, id)
 		answer := protocol.QueryAnswer{Query: wire.HashBytes(message.Header), Response: *response}
 		body := *response.SelectBody(request.Operation)
@@ -103,20 +93,20 @@ func (server *queryServer) finishBulkBuild() {
 
 // forgetGateway ends the queries of a gateway that has lost its access. One that a worker answers ends by itself.
 func (server *queryServer) forgetGateway(key identity.PublicKey) {
-	for kind := range queryOperations {
-		if session := server.sessions[queryID{key, kind}]; session != nil && !session.pending.isAnswering {
-			session.Close()
+	for _, kind := range []wire.Kind{wire.KindQuery, wire.KindArtifactQuery} {
+		if opened := server.sessions[queryID{key, kind}]; opened != nil && !opened.IsAnswering() {
+			opened.Close()
 			delete(server.sessions, queryID{key, kind})
 		}
 	}
 }
 
-func (session *Session) answerProofs() {
-	node := session.node
-	request := session.pending
+func (source *logSource) AnswerProofs() {
+	node := source.node
+	request := source.request
 	maxCount := int64(membership.MaxBatchSize)
 	if request.Start < 0 || request.Start >= request.End || request.End-request.Start > maxCount {
-		session.refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected a range of 1 to %d entries",
+		request.Refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected a range of 1 to %d entries",
 			request.Start, request.End, maxCount)
 		return
 	}
@@ -124,11 +114,11 @@ func (session *Session) answerProofs() {
 		return
 	}
 	// The price of a query covers the receipts of a batch, but not the thousand proofs that a faulty gateway asks for.
-	gateway, _ := node.state.FindGateway(session.key)
+	gateway, _ := node.state.FindGateway(request.Key)
 	if request.End-request.Start > int64(node.state.Membership.Hospitals[gateway.GetHospital()].Quota) {
-		session.expectBulkResponse(protocol.MaxEntriesBytes)
+		request.ExpectBulkResponse(protocol.MaxEntriesBytes)
 	}
-	session.respondFromWorker(func(checkpoint string) *protocol.Response {
+	source.respondFromWorker(func(checkpoint string) *protocol.Response {
 		response := &protocol.Response{Checkpoint: checkpoint}
 		for index := request.Start; index < request.End; index++ {
 			single := node.addProof(protocol.Response{}, index, checkpoint)
@@ -142,20 +132,20 @@ func (session *Session) answerProofs() {
 	})
 }
 
-// answerProvenEntries does not wait, because a gateway has one query outstanding here and its client chooses the range.
+// AnswerProvenEntries does not wait, because a gateway has one query outstanding here and its client chooses the range.
 // That client could otherwise block the reads of the whole hospital.
-func (session *Session) answerProvenEntries() {
-	node := session.node
-	request := session.pending
+func (source *logSource) AnswerProvenEntries() {
+	node := source.node
+	request := source.request
 	_, certifiedSize := node.certifier.GetLatest()
 	end := min(request.End, certifiedSize, node.log.GetCompleteSize())
 	if request.Start < 0 || request.Start >= end || !node.isCertified(request.Start) {
-		session.refuse(protocol.RefusalUnavailable, "no entry from %d to %d is certified", request.Start, request.End)
+		request.Refuse(protocol.RefusalUnavailable, "no entry from %d to %d is certified", request.Start, request.End)
 		return
 	}
 	end = min(end, request.Start+protocol.MaxEntriesPerResponse)
-	session.expectBulkResponse(2 * protocol.MaxEntriesBytes)
-	session.respondFromWorker(func(checkpoint string) *protocol.Response {
+	request.ExpectBulkResponse(2 * protocol.MaxEntriesBytes)
+	source.respondFromWorker(func(checkpoint string) *protocol.Response {
 		response := protocol.Response{Entries: node.log.ReadPage(request.Start, end, protocol.MaxEntriesBytes)}
 		// The certifier has parsed the checkpoint. Without the prefix, the gateway asks another validator.
 		head, _ := auditlog.ParseHead(checkpoint)
@@ -164,12 +154,13 @@ func (session *Session) answerProvenEntries() {
 	})
 }
 
-func (session *Session) answerHead() {
-	state := session.node.state
-	gateway, _ := state.FindGateway(session.key) // The route admits only light gateways.
+func (source *logSource) AnswerHead() {
+	state := source.node.state
+	gateway, _ := state.FindGateway(source.request.Key) // The route admits only light gateways.
 	if head := state.GetHead(gateway, gateway.GetHospital()); head != nil {
-		session.respond(&protocol.Response{Head: head.Certificate})
+		source.request.Respond(&protocol.Response{Head: head.Certificate})
 	} else {
-		session.refuse(protocol.RefusalUnavailable, "gateway %d has no batch in round %d", gateway, state.Domain.Round)
+		source.request.Refuse(protocol.RefusalUnavailable, "gateway %d has no batch in round %d",
+			gateway, state.Domain.Round)
 	}
 }

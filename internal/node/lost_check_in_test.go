@@ -9,7 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/ledger"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -42,7 +42,7 @@ func attachDirectories(cluster *nodetest.Cluster) (directories []*validatorDirec
 	for _, validator := range cluster.Validators {
 		directory := &validatorDirectory{index: validator.Index, keys: []*escrow.PrivateShareKey{validator.ShareKey}}
 		directories = append(directories, directory)
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			config.IsFirstStartForbidden = true
 			config.ShareKeys = slices.Clone(directory.keys)
 			config.ShareKeyStore = directory

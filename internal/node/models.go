@@ -35,11 +35,11 @@ func (node *Node) checkRollbackIsStored(change *governance.Change) error {
 	return nil
 }
 
-func (session *Session) answerModelList() {
-	state := session.node.state
+func (source *logSource) AnswerModelList() {
+	state := source.node.state
 	response := &protocol.Response{}
 	for _, retained := range state.Models {
-		if retained.Round < session.pending.Round {
+		if retained.Round < source.request.Round {
 			continue
 		}
 		count := len(response.Models)
@@ -50,8 +50,8 @@ func (session *Session) answerModelList() {
 		response.Models = append(response.Models, protocol.ListedModel{
 			RetainedModel: retained,
 			IsPinned:      slices.Contains(state.Study.PinnedModels, retained.Digest),
-			IsStored:      session.node.isModelStored(retained),
+			IsStored:      source.node.isModelStored(retained),
 		})
 	}
-	session.respond(response)
+	source.request.Respond(response)
 }

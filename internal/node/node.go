@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"time"
 
-	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
@@ -18,61 +17,18 @@ import (
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
-	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/secagg/escrow"
-	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // tickInterval is the period of retries and timeouts. Sealing and deadlines ask for their own wake-up.
 const tickInterval = 250 * time.Millisecond
-
-// Config holds the dependencies of a Node.
-type Config struct {
-	Host    host.Host
-	Store   store.Store
-	Key     *identity.PrivateKey
-	Genesis *membership.Genesis
-	// TrustStore outlives Store, so that a wiped validator still knows the epochs after Genesis.
-	TrustStore TrustStore
-	// ShareKeys holds the private share keys, oldest first.
-	ShareKeys []*escrow.PrivateShareKey
-	// ShareKeyStore makes and deletes share keys. Without it they do not rotate.
-	ShareKeyStore ShareKeyStore
-	// ReleaseStore, if not nil, outlives Store, so that a lost round's check-ins are not opened again.
-	ReleaseStore ReleaseStore
-	// ShareKeyLifetime is the agreed time after which the share key rotates. With 0 only a missing one is replaced.
-	ShareKeyLifetime time.Duration
-	// BootstrapPeer, if not nil, is a current validator. It is needed if none that the stored state names is reachable.
-	BootstrapPeer *auditlog.EpochValidator
-	// InitialModel is the canonical file of the genesis model. Without it, the validator fetches it from its peers.
-	InitialModel []byte
-	Logger       *slog.Logger
-	// Tasks, if not nil, gets the result of each run of a background task.
-	Tasks *host.TaskMonitor
-	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
-	TimeoutFactor host.TimeoutFactor
-	// Spool, if not nil, takes the updates with which a round would need more memory than WorkingSetBytes.
-	Spool           gateway.Spool
-	WorkingSetBytes int64
-	// IsFirstStartForbidden makes an empty Store mean lost data: the validator then does not begin the ledger.
-	IsFirstStartForbidden bool
-	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.
-	ForbidFirstStart func() error
-	// ReadCPUTimes, if not nil, is called on the event loop at the start and the end of each round.
-	ReadCPUTimes func() statistics.CPUTimes
-	// MeasureFreeDiskBytes, if not nil, limits the batches of members to what the disk of Store holds.
-	MeasureFreeDiskBytes func() (uint64, error)
-	// SetAccess is called on the event loop at the start of each round, and when the access changes within one.
-	SetAccess func(*Access)
-	// ReportReadiness, if not nil, gets the result of IsReady several times a second.
-	ReportReadiness func(isReady bool)
-}
 
 // Core is the logic of one process: a Node, or a light gateway.
 type Core interface {
@@ -81,9 +37,10 @@ type Core interface {
 	HandlePeerConnected(key identity.PublicKey)
 	HandlePeerVersion(key identity.PublicKey, version int)
 	HandlePeerRejection(key identity.PublicKey)
+	OpenSession(key identity.PublicKey) *session.Session
 	IsReady() bool
 	GetStatus() *protocol.Status
-	Inspect() *Inspection
+	Inspect() *core.Inspection
 }
 
 // Node is one validator. It connects its parts, each of which owns its state. All methods run on the event loop.
@@ -97,23 +54,20 @@ type Node struct {
 	releases    releaseGuard
 	roleManager roleManager
 	lag         lagDetector
-	slowLink    SlowLinkDetector
+	slowLink    core.SlowLinkDetector
 	heartbeats  heartbeatSender
 	queries     queryServer
-	waiting     sessionList
 	deferred    deferredQueue
 	// peerVersions holds this validator's protocol version, and that of each peer that has answered a dial.
 	peerVersions map[identity.PublicKey]peerVersion
-	// failureReports serves only Inspect.
-	failureReports FailureReports
 	// loggedAwaitedHospitals serves only logAwaitedHospitals.
 	loggedAwaitedHospitals []string
 }
 
 // New returns a node that does nothing before Start.
-func New(config Config) *Node {
+func New(config core.Config) *Node {
 	shared := &replica{Config: config, self: config.Key.GetPublicKey()}
-	node := &Node{replica: shared, failureReports: FailureReports{}}
+	node := &Node{replica: shared}
 	shared.Host = loopbackHost{Host: config.Host, node: node}
 	shared.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	shared.updates = host.NewDebouncer(shared.Host, node.update)
@@ -132,7 +86,8 @@ func New(config Config) *Node {
 	node.lag = lagDetector{replica: shared}
 	node.heartbeats = heartbeatSender{replica: shared, roleManager: &node.roleManager, lag: &node.lag}
 	node.peerVersions = map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}
-	node.queries = queryServer{node: node, handleRequest: (*Session).HandleRequest, sessions: map[queryID]*Session{}}
+	node.queries = queryServer{node: node, sessions: map[queryID]*session.Session{}}
+	node.sessions = session.NewManager(shared.Host, func() *core.Access { return &node.access.Access }, node.newSource)
 	return node
 }
 
@@ -215,7 +170,7 @@ func (node *Node) update() {
 		node.roleManager.startRoles()
 	}
 	node.roleManager.updateRoles(node.heartbeats.getPeerStatus)
-	node.lag.updatePhaseLag(node.waiting)
+	node.lag.updatePhaseLag()
 	node.updateSlowLink()
 	node.firstStart.updateLostLedger()
 	node.logAwaitedHospitals()
@@ -232,7 +187,7 @@ func (node *Node) update() {
 		node.ledger.ResumeMessages()
 	}
 	node.updateStatistics()
-	node.waiting.answerRequests()
+	node.sessions.AnswerRequests()
 	node.heartbeats.sendHeartbeat()
 	if node.ReportReadiness != nil {
 		node.ReportReadiness(node.IsReady())

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -31,36 +30,11 @@ type operatorTask struct {
 	outcome    *governance.Outcome
 }
 
-// ModelUpload receives the file of a proposed model outside the event loop.
-type ModelUpload struct {
-	action *governance.Action
-	file   []byte
-}
-
-// GetSizeBytes returns the size of the file.
-func (upload *ModelUpload) GetSizeBytes() int {
-	return upload.action.Propose.Change.Manifest.GetFileSize()
-}
-
-// ReadFrom reads the whole file.
-func (upload *ModelUpload) ReadFrom(source io.Reader) (int64, error) {
-	upload.file = make([]byte, upload.GetSizeBytes())
-	count, err := io.ReadFull(source, upload.file)
-	return int64(count), err
-}
-
-// GetModelUpload returns the receiver of the file after an accepted BeginModelUpload, and otherwise nil.
-func (session *Session) GetModelUpload() *ModelUpload { return session.modelUpload }
-
-// takeModelUpload turns the request that completes a model's upload into the proposal of that model.
-func (session *Session) takeModelUpload() {
-	upload := session.modelUpload
-	request := session.pending
-	session.modelUpload = nil
-	if upload != nil && request.Operation == protocol.FinishUpload {
-		request.Request = &protocol.Request{Operation: protocol.SubmitAction, Action: upload.action}
-		request.task = session.node.newOperatorTask(&upload.action.Propose.Change)
-		request.task.uploadedFile = upload.file
+func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
+	for waiting := range node.sessions.IterateRequests {
+		if task := waiting.Source.(*logSource).task; task != nil && !yield(task) {
+			return
+		}
 	}
 }
 
@@ -74,8 +48,8 @@ func (node *Node) newOperatorTask(change *governance.Change) *operatorTask {
 	return task
 }
 
-func (session *Session) answerGovernance() {
-	node := session.node
+func (source *logSource) AnswerGovernance() {
+	node := source.node
 	state := node.state
 	var hospital string
 	if self := state.Committee.FindIndex(node.self); self >= 0 {
@@ -85,50 +59,50 @@ func (session *Session) answerGovernance() {
 		}
 		hospital = state.Membership.Hospitals[self].Name
 	}
-	if member, isMember := session.findMember(); isMember {
+	if member, isMember := node.access.FindMember(source.request.Key); isMember {
 		hospital = state.Membership.Hospitals[member].Name
 	}
-	overview := state.Governance.GetOverview(hospital, session.pending.Proposal)
+	overview := state.Governance.GetOverview(hospital, source.request.Proposal)
 	overview.Epoch = state.Domain.Epoch
 	overview.Model = state.StudyState.Model
-	session.respond(&protocol.Response{Overview: overview})
+	source.request.Respond(&protocol.Response{Overview: overview})
 }
 
-// advanceOperatorTask serves a request of the operator that waits for a model or for the ledger.
-func (session *Session) advanceOperatorTask() {
-	node := session.node
-	request := session.pending
+// AdvanceOperatorTask serves a request of the operator that waits for a model or for the ledger.
+func (source *logSource) AdvanceOperatorTask() {
+	node := source.node
+	request := source.request
 	state := node.state
 	self := state.Committee.FindIndex(node.self)
 	switch {
-	case request.task != nil && request.task.outcome != nil:
-		session.respond(&protocol.Response{Outcome: request.task.outcome})
+	case source.task != nil && source.task.outcome != nil:
+		request.Respond(&protocol.Response{Outcome: source.task.outcome})
 	case self < 0:
-		session.refuse(protocol.RefusalInvalid, "key %v is not that of a hospital in epoch %d",
+		request.Refuse(protocol.RefusalInvalid, "key %v is not that of a hospital in epoch %d",
 			node.self, state.Domain.Epoch)
 	case node.roleManager.roles == nil:
 		// The request waits until the validator has taken up its roles.
-	case request.task == nil:
-		if err := session.startOperatorTask(); err != nil {
-			session.refuse(protocol.RefusalInvalid, "%v", err)
+	case source.task == nil:
+		if err := source.startOperatorTask(); err != nil {
+			request.Refuse(protocol.RefusalInvalid, "%v", err)
 		}
-	case request.task.model != nil && !request.task.isModelChecked:
-		session.checkProposedModel()
+	case source.task.model != nil && !source.task.isModelChecked:
+		source.checkProposedModel()
 	default:
-		node.actions.submitAction(node.roleManager.roles.self.GetHospital(), request.task.nonce, request.Action)
+		node.actions.submitAction(node.roleManager.roles.self.GetHospital(), source.task.nonce, request.Action)
 	}
 }
 
-func (session *Session) startOperatorTask() error {
-	node := session.node
-	request := session.pending
+func (source *logSource) startOperatorTask() error {
+	node := source.node
+	request := source.request
 	executor := node.state.Governance
 	if request.Operation == protocol.GetProposedModel {
 		proposal := governance.FindProposal(executor.ListOpenProposals(), request.Proposal)
 		if proposal == nil || proposal.Change.Kind != governance.SetModel {
 			return fmt.Errorf("proposal %d is not an open proposal of a model", request.Proposal)
 		}
-		request.task = node.newOperatorTask(&proposal.Change)
+		source.task = node.newOperatorTask(&proposal.Change)
 		return nil
 	}
 	action := request.Action
@@ -162,24 +136,22 @@ func (session *Session) startOperatorTask() error {
 		return fmt.Errorf("operation %d does not fit the action: a model is proposed with operation %d",
 			request.Operation, protocol.BeginModelUpload)
 	case isUpload:
-		session.modelUpload = &ModelUpload{action: action}
-		session.respond(&protocol.Response{})
+		request.AcceptModelUpload()
 	default:
-		request.task = node.newOperatorTask(change)
+		source.task = node.newOperatorTask(change)
 	}
 	return nil
 }
 
 // checkProposedModel checks and stores the task's model, once it is uploaded or package catchup has fetched it.
 // Every approval of a model comes from a validator that holds it, so an applied model is always available.
-func (session *Session) checkProposedModel() {
-	node := session.node
-	request := session.pending
-	reply := session.newReply()
-	task := request.task
+func (source *logSource) checkProposedModel() {
+	node := source.node
+	request := source.request
+	task := source.task
 	resume := func(isChecked bool) {
 		task.isModelChecked = isChecked
-		request.isAnswering = false
+		request.IsAnswering = false
 		node.requestUpdate(0)
 	}
 	check := func(file []byte) {
@@ -189,30 +161,30 @@ func (session *Session) checkProposedModel() {
 		}
 		node.Host.Go(func() func() {
 			if err := task.model.CheckModel(file); err != nil {
-				return func() { reply(protocol.Refuse(protocol.RefusalInvalid, "%v", err)) }
+				return func() { request.Refuse(protocol.RefusalInvalid, "%v", err) }
 			}
 			if request.Operation == protocol.GetProposedModel {
-				return func() { reply(&protocol.Response{Body: file}) }
+				return func() { request.Respond(&protocol.Response{Body: file}) }
 			}
 			return func() { node.artifacts.Write(task.model.Model, file, func() { resume(true) }) }
 		})
 	}
 	if file := task.uploadedFile; file != nil {
-		request.isAnswering = true
+		request.IsAnswering = true
 		task.uploadedFile = nil
 		check(file)
 	} else if node.artifacts.Has(task.model.Model) {
-		request.isAnswering = true
+		request.IsAnswering = true
 		node.artifacts.Read(task.model.Model, check)
 	} else {
-		session.refuseStalledFetch()
+		source.refuseStalledFetch()
 	}
 }
 
 // refuseStalledFetch ends a task whose model no peer sends. A transfer may take any time while its bytes arrive.
-func (session *Session) refuseStalledFetch() {
-	node := session.node
-	task := session.pending.task
+func (source *logSource) refuseStalledFetch() {
+	node := source.node
+	task := source.task
 	now := node.Host.Now()
 	passCount, isArriving := node.catchup.GetArtifactProgress(task.model.Model)
 	if isArriving || task.progressAt.IsZero() {
@@ -224,9 +196,9 @@ func (session *Session) refuseStalledFetch() {
 	// A round's data can keep a holder's link from carrying any byte of its answer.
 	if now.Sub(task.progressAt) >= timeout && passCount >= task.passCount+2 &&
 		!node.catchup.MayPeerHoldArtifact(task.model.Model, node.listModelApprovers(task.model.Model)) {
-		session.refuse(protocol.RefusalUnavailable, "no reachable validator has sent model %v for %v; only those of "+
-			"the proposer and the approvers hold it, so repeat the command once one of them runs, or have the model "+
-			"proposed again", task.model.Model, timeout)
+		source.request.Refuse(protocol.RefusalUnavailable, "no reachable validator has sent model %v for %v; only "+
+			"those of the proposer and the approvers hold it, so repeat the command once one of them runs, or have "+
+			"the model proposed again", task.model.Model, timeout)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -16,7 +16,7 @@ func TestShareKeyWithALongLifetimeRotatesDuringAPause(t *testing.T) {
 		cluster.ApproveChange(governance.Change{Kind: governance.PauseTraining})
 		cluster.RunFor(time.Minute)
 		keyStore := &countingShareKeyStore{}
-		cluster.Validators[3].AdjustConfig = func(config *node.Config) {
+		cluster.Validators[3].AdjustConfig = func(config *core.Config) {
 			config.ShareKeyStore = keyStore
 			config.ShareKeyLifetime = lifetime
 		}

@@ -37,7 +37,7 @@ func proposeModel(cluster *nodetest.Cluster) *governance.Action {
 	startRequest(session,
 		protocol.Request{Operation: protocol.BeginModelUpload, Action: &governance.Action{Propose: motion}})
 	cluster.RunFor(time.Second)
-	_, err := session.GetModelUpload().ReadFrom(bytes.NewReader(file))
+	_, err := session.GetUpload().ReadFrom(bytes.NewReader(file))
 	cluster.RequireNoError(err)
 	startRequest(session, protocol.Request{Operation: protocol.FinishUpload})
 	cluster.WaitForAll("the proposal", func(validator *nodetest.Validator) bool {

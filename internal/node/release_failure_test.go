@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -37,7 +37,7 @@ func newFailStopCluster(t *testing.T) (*nodetest.Cluster, []*validatorDirectory)
 	directories := attachDirectories(cluster)
 	for _, validator := range cluster.Validators {
 		attachDirectory := validator.AdjustConfig
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			attachDirectory(config)
 			config.Host = failureRecoveringHost{Host: config.Host, handleFailure: validator.Stop}
 		}

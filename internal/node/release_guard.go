@@ -27,14 +27,6 @@ var unknownClosure = wire.HashBytes([]byte("unknown closure"))
 // hasReleaseRecordKey is in the data directory once a start has found or written the record outside it.
 var hasReleaseRecordKey = store.NewKey("node/v4/has-release-record")
 
-// ReleaseStore keeps the last release of secret shares. Each change is durable when its method returns.
-type ReleaseStore interface {
-	// LoadRelease returns the last arguments of SaveRelease. The error wraps fs.ErrNotExist without a usable record.
-	LoadRelease() (round uint64, closure wire.Digest, err error)
-	SaveRelease(round uint64, closure wire.Digest) error
-	DeleteRelease() error
-}
-
 // releaseGuard keeps the validator from releasing the shares of one check-in under two closures.
 type releaseGuard struct {
 	*replica

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -12,18 +10,18 @@ import (
 // opening, which names its successor. Like a departed validator, it has departureTimeout within that round.
 
 // listReplacedGateways returns the keys that have that right now. previous may be nil.
-func (node *Node) listReplacedGateways(previous *Access) (keys []identity.PublicKey) {
+func (node *Node) listReplacedGateways(previous *validatorAccess) (keys []identity.PublicKey) {
 	context := node.state.Context
 	switch {
 	case previous == nil || !node.ledger.IsReady():
 		return nil // The replacement may be old.
-	case previous.context != context:
+	case previous.Context != context:
 	case node.Host.Now().Sub(node.openedAt) < departureTimeout:
-		return previous.replacedKeys
+		return previous.ReplacedKeys
 	default:
 		return nil
 	}
-	for _, hospital := range previous.context.Membership.Hospitals {
+	for _, hospital := range previous.Context.Membership.Hospitals {
 		_, isEnrolled := context.FindGateway(hospital.Key)
 		isRemoved := membership.FindHospital(context.Membership.Hospitals, hospital.Name) < 0
 		if hospital.IsMember && !isEnrolled && !isRemoved {
@@ -38,8 +36,4 @@ func (node *Node) isOpeningQuery(query *protocol.Query) bool {
 	request := query.Request
 	return request.Operation == protocol.GetOpening && request.Round == node.state.Domain.Round &&
 		len(request.KnownSizes) == 0 && !request.IsRoundEnded
-}
-
-func (access *Access) isReplacedGateway(key identity.PublicKey) bool {
-	return slices.Contains(access.replacedKeys, key)
 }

@@ -10,6 +10,8 @@ import (
 	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
+	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/node/statistics"
@@ -19,7 +21,7 @@ import (
 // replica is this validator's copy of the ledger, with the services around it. Each part of a Node embeds it, and so
 // reaches no other part except through a field of its own. Only Node assigns the fields.
 type replica struct {
-	Config
+	core.Config
 	self      identity.PublicKey
 	updates   *host.Debouncer
 	ledger    *ledger.Ledger
@@ -29,7 +31,8 @@ type replica struct {
 	catchup   *catchup.Service
 	peers     *peers.Table
 	recorder  *statistics.Recorder
-	access    *Access
+	access    *validatorAccess
+	sessions  *session.Manager
 	state     *round.State
 	// participations serves only monitoring.
 	participations *statistics.HistoryFetcher

@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/aggregator"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/node/gateway"
@@ -144,7 +145,7 @@ func (manager *roleManager) enterPhase() {
 			Round:             state.Context,
 			Phase:             state.Phase,
 			Spool:             manager.Spool,
-			UpdateMemoryBytes: ComputeUpdateMemoryBytes(state.Context, roles.self, manager.WorkingSetBytes),
+			UpdateMemoryBytes: core.ComputeUpdateMemoryBytes(state.Context, roles.self, manager.WorkingSetBytes),
 			Roster:            state.Roster,
 			Index:             roles.self,
 			Hospital:          roles.self.GetHospital(),

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -226,7 +226,7 @@ func TestIdleLedgerReplacesOnlyAUsedShareKey(t *testing.T) {
 		cluster := nodetest.NewCluster(t, 4, 1)
 		keyStore := &countingShareKeyStore{}
 		validator := cluster.Validators[3]
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			config.ShareKeyStore = keyStore
 			config.ShareKeyLifetime = lifetime
 		}
@@ -251,7 +251,7 @@ func TestExpiredShareKeyDoesNotEndTheRoundRightAfterARestart(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	cluster.RunRound(cluster.Workstations...)
 	keyStore := &countingShareKeyStore{}
-	cluster.Validators[3].AdjustConfig = func(config *node.Config) {
+	cluster.Validators[3].AdjustConfig = func(config *core.Config) {
 		config.ShareKeyStore = keyStore
 		config.ShareKeyLifetime = lifetime
 	}

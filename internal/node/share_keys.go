@@ -19,14 +19,6 @@ const shareKeyRetryDelay = 10 * time.Second
 // also after a restart: 15 minutes by default.
 const idleRotationDivisor = 96
 
-// ShareKeyStore holds the private share keys. A rotation calls it outside the event loop, one call at a time.
-type ShareKeyStore interface {
-	// CreateKey returns a fresh random key that survives a power loss.
-	CreateKey() (*escrow.PrivateShareKey, error)
-	// DeleteKey removes the key whose public half is publicKey.
-	DeleteKey(publicKey escrow.PublicShareKey) error
-}
-
 // shareKeyRing holds and rotates the private share keys.
 type shareKeyRing struct {
 	*replica

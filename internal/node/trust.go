@@ -6,34 +6,10 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
-	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
-
-// TrustStore keeps what a validator must not forget when its Store is wiped or rolled back. What a Save method was
-// given is durable when it returns.
-type TrustStore interface {
-	// LoadEpochs returns the last argument of SaveEpochs: the proofs of all accepted epochs after the first.
-	LoadEpochs() ([]auditlog.Proof, error)
-	SaveEpochs(proofs []auditlog.Proof) error
-	// LoadConflict returns the argument of SaveConflict until the operator removes it, and otherwise nil.
-	LoadConflict() (*auditlog.Conflict, error)
-	SaveConflict(conflict *auditlog.Conflict) error
-}
-
-// LoadVerifier returns the verifier of the latest epoch that genesis or trusted proves.
-func LoadVerifier(genesis *membership.Genesis, trusted []auditlog.Proof) (*auditlog.Verifier, error) {
-	verifier, err := auditlog.NewGenesisVerifier(genesis)
-	if err != nil {
-		return nil, err
-	}
-	verifier, err = verifier.Extend(trusted)
-	if err != nil {
-		return nil, fmt.Errorf("the trust file contradicts the genesis file: %w", err)
-	}
-	return verifier, nil
-}
 
 // historyGuard keeps the validator out of ended epochs, and halts it if the ledger has two certified histories.
 type historyGuard struct {
@@ -49,7 +25,7 @@ func (guard *historyGuard) loadTrust() error {
 	if err != nil {
 		return err
 	}
-	verifier, err := LoadVerifier(guard.Genesis, proofs)
+	verifier, err := core.LoadVerifier(guard.Genesis, proofs)
 	if err != nil {
 		return err
 	}

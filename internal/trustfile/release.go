@@ -25,7 +25,7 @@ func (directory Directory) getReleasePath() string {
 	return filepath.Join(string(directory), ReleaseFileName)
 }
 
-// LoadRelease implements node.ReleaseStore. A damaged file counts as absent.
+// LoadRelease implements core.ReleaseStore. A damaged file counts as absent.
 func (directory Directory) LoadRelease() (round uint64, closure wire.Digest, err error) {
 	encoded, err := os.ReadFile(directory.getReleasePath())
 	if err != nil {
@@ -39,7 +39,7 @@ func (directory Directory) LoadRelease() (round uint64, closure wire.Digest, err
 	return *loaded.Round, loaded.Closure, nil
 }
 
-// SaveRelease implements node.ReleaseStore.
+// SaveRelease implements core.ReleaseStore.
 func (directory Directory) SaveRelease(round uint64, closure wire.Digest) error {
 	encoded, err := json.Marshal(release{Version: formatVersion, Round: &round, Closure: closure})
 	if err != nil {
@@ -67,7 +67,7 @@ func overwriteFile(path string, content []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// DeleteRelease implements node.ReleaseStore.
+// DeleteRelease implements core.ReleaseStore.
 func (directory Directory) DeleteRelease() error {
 	// A read-only file system also refuses the removal of an absent file.
 	_, err := os.Lstat(directory.getReleasePath())

@@ -22,7 +22,7 @@ const (
 
 const formatVersion = 1
 
-// Directory is the path of a validator directory. It implements node.TrustStore and node.ReleaseStore.
+// Directory is the path of a validator directory. It implements core.TrustStore and core.ReleaseStore.
 type Directory string
 
 // content is the format of both files.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"tavora.example/fedledger/internal/durable/descriptors"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
@@ -40,7 +40,7 @@ func startProfiler(address string) (stop func(), err error) {
 
 // startDashboard serves package dashboard until stop is called. A port that is in use is only a warning, because it
 // must not cost the consortium a vote. 'fedledger doctor' reports it.
-func startDashboard(dashboardConfig dashboard.Config, nodeConfig node.Config, listener net.Listener) (stop func()) {
+func startDashboard(dashboardConfig dashboard.Config, nodeConfig core.Config, listener net.Listener) (stop func()) {
 	dashboardConfig.Key, dashboardConfig.ConsortiumName = nodeConfig.Key.GetPublicKey(), nodeConfig.Genesis.Name
 	var err error
 	if listener == nil {

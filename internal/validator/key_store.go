@@ -12,7 +12,7 @@ type monitoredKeyStore struct {
 	tasks *host.TaskMonitor
 }
 
-// DeleteKey implements node.ShareKeyStore.
+// DeleteKey implements core.ShareKeyStore.
 func (keyStore monitoredKeyStore) DeleteKey(publicKey escrow.PublicShareKey) error {
 	defer keyStore.finishDeletions()
 	return keyStore.ShareKeyStore.DeleteKey(publicKey)

@@ -5,7 +5,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"
@@ -15,8 +15,8 @@ import (
 const minShardBytes = 1 << 20
 
 // newLimitPolicy returns the policy of the process with key self in the round of access.
-func newLimitPolicy(access *node.Access, self identity.PublicKey) ratelimit.Policy {
-	context := access.GetContext()
+func newLimitPolicy(access *core.Access, self identity.PublicKey) ratelimit.Policy {
+	context := access.Context
 	policy := ratelimit.Policy{
 		Round: context.Domain.Round, HospitalCount: len(context.Committee.Keys), MaxBodyBytes: access.MaxBodyBytes,
 		ShardBytes:  max(minShardBytes, field.ElementSize*context.Layout.GetShardLength()),

@@ -20,6 +20,7 @@ import (
 	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
@@ -111,7 +112,7 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 // LoadNodeConfig reads the keys, the genesis file and the initial model.
-func LoadNodeConfig(directory string, settings config.Config) (loaded node.Config, err error) {
+func LoadNodeConfig(directory string, settings config.Config) (loaded core.Config, err error) {
 	if loaded.Key, err = keyfile.LoadIdentity(config.GetKeyDirectory(directory)); err != nil {
 		return loaded, err
 	}
@@ -147,7 +148,7 @@ func LoadNodeConfig(directory string, settings config.Config) (loaded node.Confi
 
 // runNode connects a node to the event loop, the network and disk, and runs it until ctx ends or a part fails.
 func runNode(
-	ctx context.Context, options Options, settings config.Config, nodeConfig node.Config, disk *store.Disk,
+	ctx context.Context, options Options, settings config.Config, nodeConfig core.Config, disk *store.Disk,
 ) error {
 	loop, logger := newEventLoop(context.WithoutCancel(ctx)), nodeConfig.Logger
 	defer loop.stop(nil)
@@ -160,7 +161,7 @@ func runNode(
 	keyStore := monitoredKeyStore{keyfile.ShareKeyStore(config.GetKeyDirectory(options.Directory)), tasks}
 	keyStore.finishDeletions()
 	nodeConfig.Tasks, nodeConfig.ShareKeyStore = tasks, keyStore
-	var core node.Core // Only the loop uses it.
+	var logic node.Core // Only the loop uses it.
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	// Messages have their own spool, so that faulty members cannot use up the files for updates.
 	messageSpool := spool.New(dataDirectory, descriptors.GetShares().MessageFiles, logger, tasks)
@@ -171,21 +172,21 @@ func runNode(
 	}
 	if !options.IsLightGateway {
 		meshConfig.HandleDepartureProof = func(proof []byte) {
-			loop.post(classClient, func() { core.(*node.Node).HandleDepartureProof(proof) })
+			loop.post(classClient, func() { logic.(*node.Node).HandleDepartureProof(proof) })
 		}
 	}
 	meshConfig.HandleRejection = func(key identity.PublicKey) {
-		loop.post(classUrgent, func() { core.HandlePeerRejection(key) })
+		loop.post(classUrgent, func() { logic.HandlePeerRejection(key) })
 	}
 	mesh, err := loop.connectMesh(meshConfig,
 		func(from identity.PublicKey, message wire.Message) {
 			if observer, isObserver := nodeConfig.Host.(MessageObserver); isObserver {
 				observer.ObserveMessage(message)
 			}
-			core.HandleMessage(from, message)
+			logic.HandleMessage(from, message)
 		},
-		func(key identity.PublicKey) { core.HandlePeerConnected(key) },
-		func(key identity.PublicKey, version int) { core.HandlePeerVersion(key, version) })
+		func(key identity.PublicKey) { logic.HandlePeerConnected(key) },
+		func(key identity.PublicKey, version int) { logic.HandlePeerVersion(key, version) })
 	if err != nil {
 		return err
 	}
@@ -193,7 +194,9 @@ func runNode(
 	clients := &server.Server{
 		Post: func(account any, event func()) { loop.postFrom(account, classClient, event) },
 		OpenSession: func(key identity.PublicKey, reserve protocol.MemoryReserver) server.Session {
-			return openSession(core, key, reserve)
+			opened := logic.OpenSession(key)
+			opened.ReserveMemory = reserve
+			return opened
 		},
 		GetEgressBytes: mesh.GetEgressBytes,
 		Tasks:          tasks,
@@ -217,7 +220,7 @@ func runNode(
 	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger, tasks)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
-	nodeConfig.SetAccess = func(access *node.Access) {
+	nodeConfig.SetAccess = func(access *core.Access) {
 		shutdown.recordAddress(access)
 		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetFormerKeys(access)
@@ -226,9 +229,9 @@ func runNode(
 		heap.Reserve(heap.AddGarbage(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes)))
 	}
 	if options.IsLightGateway {
-		core = light.New(nodeConfig)
+		logic = light.New(nodeConfig, node.MessageTypes)
 	} else {
-		core = node.New(nodeConfig)
+		logic = node.New(nodeConfig)
 	}
 	// The closures and the dashboard would keep the model, and share keys after their deletion, in memory.
 	nodeConfig.InitialModel = nil
@@ -236,7 +239,7 @@ func runNode(
 	loop.post(classUrgent, func() {
 		err := recordDataLoss(disk, dataDirectory)
 		if err == nil {
-			err = core.Start()
+			err = logic.Start()
 		}
 		if err != nil {
 			loop.stop(fmt.Errorf("start validator: %w", err))
@@ -245,7 +248,7 @@ func runNode(
 		logger.Info("validator started", "listen_address", options.Listener.Addr().String(),
 			"key", nodeConfig.Key.GetPublicKey(), "ledger", nodeConfig.Genesis.ComputeLedgerID())
 		loop.runGuarded(func() { heap.ReleaseWhenIdle(loop.ctx) })
-		if full, hasLog := core.(*node.Node); hasLog {
+		if full, hasLog := logic.(*node.Node); hasLog {
 			scrubber := &scrubber{loop: loop, core: full, disk: disk, dataDirectory: dataDirectory, logger: logger}
 			scrubber.tasks = tasks
 			scrubber.openView = scrubber.openCurrentView
@@ -258,9 +261,9 @@ func runNode(
 		stopDashboard := startDashboard(dashboard.Config{
 			Address:       settings.DashboardAddress,
 			DataDirectory: dataDirectory,
-			Inspect: func(visit func(*node.Inspection)) {
+			Inspect: func(visit func(*core.Inspection)) {
 				loop.post(classClient, func() {
-					inspection := core.Inspect()
+					inspection := logic.Inspect()
 					inspection.Status.EgressBytes = mesh.GetEgressBytes()
 					inspection.Status.FailingTasks = tasks.ListFailures()
 					loop.runGuarded(func() { visit(inspection) })

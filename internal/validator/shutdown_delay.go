@@ -8,7 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 )
 
 // addressHandoverTime covers an agent's wait for a receipt, or its longest backoff, and its request for an opening.
@@ -26,8 +26,8 @@ type shutdownDelay struct {
 	changedAt atomic.Pointer[time.Time]
 }
 
-func (delay *shutdownDelay) recordAddress(access *node.Access) {
-	for _, hospital := range access.GetContext().Membership.Hospitals {
+func (delay *shutdownDelay) recordAddress(access *core.Access) {
+	for _, hospital := range access.Context.Membership.Hospitals {
 		if hospital.Key != delay.self || hospital.Address == delay.ledgerAddress {
 			continue
 		}

@@ -18,7 +18,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/trustfile"
 )
 
@@ -107,7 +107,7 @@ func (files *serviceFiles) parseContents(paths map[string]string) error {
 			epochs = append(epochs, proofs...)
 		}
 	}
-	files.trusted, err = node.LoadVerifier(files.genesis, epochs)
+	files.trusted, err = core.LoadVerifier(files.genesis, epochs)
 	return err
 }
 

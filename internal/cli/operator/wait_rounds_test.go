@@ -7,7 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/apiclient"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -20,7 +20,7 @@ func recordRoundsWithoutShareKey(t *testing.T) (statuses []*protocol.Status) {
 	validator := cluster.Validators[3]
 	for round := 1; round <= 6; round++ {
 		if round == 1 || round == 4 {
-			validator.AdjustConfig = func(config *node.Config) {
+			validator.AdjustConfig = func(config *core.Config) {
 				if round == 1 {
 					config.ShareKeys = nil
 				}

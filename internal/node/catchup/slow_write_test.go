@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -43,7 +43,7 @@ func TestInitialModelIsNotFetchedWhileItIsWritten(t *testing.T) {
 	blobName := artifact.GetBlobName(cluster.Genesis.Model)
 	validator.Stop()
 	validator.Disk.DeleteBlob(blobName)
-	validator.AdjustConfig = func(config *node.Config) {
+	validator.AdjustConfig = func(config *core.Config) {
 		disk := &slowBlobStore{Host: config.Host, Store: config.Store}
 		config.Host = disk
 		config.Store = disk

@@ -3,7 +3,7 @@ package custody_test
 import (
 	"testing"
 
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -19,7 +19,7 @@ func TestUnorderedBatchesOfAMemberLeaveDiskSpaceForOthers(t *testing.T) {
 	cluster := nodetest.NewClusterWithMembers(t, 4, 2, hospitalSize, parameterCount)
 	for _, validator := range cluster.Validators[:4] {
 		validator.Stop()
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			config.MeasureFreeDiskBytes = func() (uint64, error) {
 				return uint64(diskBytes - validator.Disk.GetSizeBytes()), nil
 			}

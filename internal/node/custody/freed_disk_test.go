@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -19,7 +19,7 @@ func TestMemberIsCreditedOnceDiskSpaceIsFreed(t *testing.T) {
 			freeBytes := uint64(200 << 20)
 			for _, validator := range cluster.Validators[:lowCount] {
 				validator.Stop()
-				validator.AdjustConfig = func(config *node.Config) {
+				validator.AdjustConfig = func(config *core.Config) {
 					config.MeasureFreeDiskBytes = func() (uint64, error) { return freeBytes, nil }
 				}
 				validator.Start()

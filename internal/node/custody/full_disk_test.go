@@ -3,7 +3,7 @@ package custody_test
 import (
 	"testing"
 
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -22,7 +22,7 @@ func startWithLimitedDisk(t *testing.T, memberCount, hospitalSize, freeBytes int
 	diskBytes := freeBytes
 	measureFreeBytes := func() int { return diskBytes - limited.Disk.GetSizeBytes() }
 	limited.Stop()
-	limited.AdjustConfig = func(config *node.Config) {
+	limited.AdjustConfig = func(config *core.Config) {
 		config.MeasureFreeDiskBytes = func() (uint64, error) { return uint64(measureFreeBytes()), nil }
 	}
 	limited.Start()

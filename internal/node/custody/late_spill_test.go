@@ -8,7 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -50,7 +50,7 @@ func TestShardThatIsSpilledAfterItsRoundIsDeleted(t *testing.T) {
 		})
 	validator := cluster.Validators[1]
 	delayer := &spillDelayer{}
-	validator.AdjustConfig = func(config *node.Config) {
+	validator.AdjustConfig = func(config *core.Config) {
 		delayer.Host, delayer.Store = config.Host, config.Store
 		config.Host, config.Store = delayer, delayer
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -25,7 +25,7 @@ func TestHonestMemberUsesItsBatchLimitWhileTheDiskHasRoom(t *testing.T) {
 	for _, validator := range cluster.Validators[:validatorCount] {
 		validator.Stop()
 		initialBytes := validator.Disk.GetSizeBytes()
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			config.MeasureFreeDiskBytes = func() (uint64, error) {
 				return uint64(diskBytes + initialBytes - validator.Disk.GetSizeBytes()), nil
 			}

@@ -8,7 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
@@ -85,7 +85,7 @@ func newOutageCluster(t *testing.T) *outageCluster {
 
 func (cluster *outageCluster) makeTargetsSuspendable() {
 	for _, validator := range cluster.Validators[:outageTargetCount] {
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			config.Host = suspendableHost{config.Host, &cluster.resumeAt}
 		}
 		restartValidator(cluster.Cluster, validator.Index)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -41,7 +41,7 @@ func (disk *stallingDisk) Go(work func() func()) {
 func newStallingCluster(t *testing.T) *outageCluster {
 	cluster := newOutageCluster(t)
 	for _, validator := range cluster.Validators[:outageTargetCount] {
-		validator.AdjustConfig = func(config *node.Config) {
+		validator.AdjustConfig = func(config *core.Config) {
 			disk := &stallingDisk{Host: config.Host, Store: config.Store, resumeAt: &cluster.resumeAt}
 			config.Host = disk
 			config.Store = disk

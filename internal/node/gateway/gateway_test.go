@@ -11,7 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -244,7 +244,7 @@ func TestSilentMemberAndWrongFingerprintAreRemoved(t *testing.T) {
 
 func TestReplacedUploadFreesItsBufferWhileItIsRead(t *testing.T) {
 	var cluster *nodetest.Cluster
-	beginUpload := func() *gateway.Upload {
+	beginUpload := func() session.Upload {
 		session := cluster.Validators[0].Node.OpenSession(cluster.Workstations[0].Key.GetPublicKey())
 		session.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1}, func(*protocol.Response) {})
 		cluster.RunFor(nodetest.Latency)

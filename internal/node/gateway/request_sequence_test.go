@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/layerproof"
@@ -39,7 +39,7 @@ type randomConnection struct {
 	session   nodetest.Session
 	isPending bool
 	// upload and commitment are those of the last response.
-	upload     *gateway.Upload
+	upload     session.Upload
 	commitment *protocol.BatchCommitment
 }
 
@@ -135,7 +135,7 @@ func (client *randomClient) signWrongFingerprint(request *protocol.Request) *pro
 }
 
 // sendBody sends the update of any round, or values outside the field. The gateway runs between its two halves.
-func (client *randomClient) sendBody(upload *gateway.Upload) {
+func (client *randomClient) sendBody(upload session.Upload) {
 	latest := client.bodies[len(client.bodies)-1]
 	invalid := bytes.Repeat([]byte{255}, len(latest))
 	body := selectElement(client.random, latest, latest, latest, client.bodies[0], invalid)

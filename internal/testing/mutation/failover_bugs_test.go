@@ -26,7 +26,7 @@ var failoverBugs = []bug{{
 	original: "!slices.Equal(frontier.Hashes, expected.Hashes)", replacement: "slices.Equal(frontier.Hashes, nil)",
 	detectors: []string{"../workstation.TestOwnValidatorCannotDenyACredit"},
 }, {
-	name: "refusal of a receipt has no proof", file: "node/submissions.go",
+	name: "refusal of a receipt has no proof", file: "node/queries.go",
 	original: "if request.Operation == protocol.GetReceipt {", replacement: "if false {",
 	detectors: []string{"testing/simulation.TestFirewalledWorkstationsLearnOfARoundThatTheirValidatorMissed"},
 }}

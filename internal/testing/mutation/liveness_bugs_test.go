@@ -85,8 +85,8 @@ var livenessBugs = []bug{{
 	original: "instance.roundTrips.peak*5/4", replacement: "0",
 	detectors: []string{"ledger.TestLargePayloadIsFetchedOverALongRoundTrip"},
 }, {
-	name: "check-in ends without a validator that catches up", file: "node/session.go",
-	original: "session.recordUnreadiness()", replacement: "",
+	name: "check-in ends without a validator that catches up", file: "node/source.go",
+	original: "node.sessions.RecordWaitingWorkstation()", replacement: "",
 	detectors: []string{"node/deadline.TestCheckInWaitsForAValidatorThatCatchesUpOnlyForItsOwnWorkstations"},
 }, {
 	name: "faulty validators set the round trip", file: "ledger/round_trip.go",

@@ -29,10 +29,10 @@ var safetyBugs = []bug{{
 	detectors: []string{"testing/simulation.TestRoundsWithoutFaultsCreditEveryWorkstation"},
 }, {
 	name:     "receipt before a checkpoint covers it",
-	file:     "node/submissions.go",
-	original: "session.respondWithProof(creditIndex, protocol.Response{})",
-	replacement: "session.respond(&protocol.Response{Proof: &auditlog.Proof{Entry: " +
-		"string(node.log.ReadEntries(creditIndex, creditIndex+1)[0])}})",
+	file:     "node/queries.go",
+	original: "source.respondWithProof(creditIndex, protocol.Response{})",
+	replacement: "source.request.Respond(&protocol.Response{Proof: &auditlog.Proof{Entry: " +
+		"string(source.node.log.ReadEntries(creditIndex, creditIndex+1)[0])}})",
 	detectors: []string{"node.TestNoReceiptWithoutFinalityOrWithoutAQuorumOfSignatures"},
 }, {
 	name: "a voter lags without limit", file: "ledger/voting.go",

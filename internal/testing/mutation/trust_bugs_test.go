@@ -18,7 +18,7 @@ var trustBugs = []bug{{
 	original: "detector.state.Domain.Epoch < detector.provenEpoch || ", replacement: "",
 	detectors: []string{"node.TestValidatorWithOneRemainingPeerDeletesItsSecrets"},
 }, {
-	name: "any departure deletes the secrets", file: "node/departure_proof.go",
+	name: "any departure deletes the secrets", file: "node/departure.go",
 	original: " || extended.GetCommittee().FindIndex(node.self) >= 0", replacement: "",
 	detectors: []string{"node.TestProofOfAnotherValidatorsDepartureDeletesNothing"},
 }, {
@@ -46,7 +46,7 @@ var trustBugs = []bug{{
 		"testing/simulation.TestGrowingConsortiumRefusesEndedEpochs",
 	},
 }, {
-	name: "a wiped validator forgets its epochs", file: "node/trust.go",
+	name: "a wiped validator forgets its epochs", file: "node/core/config.go",
 	original: "verifier.Extend(trusted)", replacement: "verifier.Extend(nil)",
 	detectors: []string{"node/catchup.TestEndedEpochCannotReplaceTheLog"},
 }, {

@@ -30,7 +30,7 @@ func (cluster *Cluster) ReplaceModel(file []byte) {
 		ExpiresUnixMillis: cluster.GetTime().Add(time.Hour).UnixMilli(),
 	}
 	sendRequest(protocol.Request{Operation: protocol.BeginModelUpload, Action: &governance.Action{Propose: motion}})
-	_, err = session.GetModelUpload().ReadFrom(bytes.NewReader(file))
+	_, err = session.GetUpload().ReadFrom(bytes.NewReader(file))
 	cluster.RequireNoError(err)
 	proposal := sendRequest(protocol.Request{Operation: protocol.FinishUpload}).Outcome.Proposal
 	cluster.RunFor(time.Second)

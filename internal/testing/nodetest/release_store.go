@@ -6,7 +6,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// MemoryReleaseStore implements node.ReleaseStore. The zero value holds no record.
+// MemoryReleaseStore implements core.ReleaseStore. The zero value holds no record.
 type MemoryReleaseStore struct {
 	// SaveError, if not nil, is the result of SaveRelease.
 	SaveError error

@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -30,15 +31,15 @@ type Validator struct {
 	Disk     *memorystore.Store
 	// TrustStore survives the replacement of Disk.
 	TrustStore MemoryTrustStore
-	// Spool and WorkingSetBytes are those of node.Config from the next Start on.
+	// Spool and WorkingSetBytes are those of core.Config from the next Start on.
 	Spool           gateway.Spool
 	WorkingSetBytes int64
-	// BootstrapPeer is that of node.Config from the next Start on.
+	// BootstrapPeer is that of core.Config from the next Start on.
 	BootstrapPeer *auditlog.EpochValidator
 	// Access is the latest one that the process has set. Its addresses do not affect the delivery of messages.
-	Access *node.Access
-	// AdjustConfig, if not nil, may change the node.Config of each Start.
-	AdjustConfig func(*node.Config)
+	Access *core.Access
+	// AdjustConfig, if not nil, may change the core.Config of each Start.
+	AdjustConfig func(*core.Config)
 	// ClockOffset is the error of the clock from the next Start on.
 	ClockOffset time.Duration
 	// LinkRates is what the node believes about its link. A rate of 0 is host.InitialRate.
@@ -71,14 +72,14 @@ func (validator *Validator) Start() {
 		DrawWorkDelay:       func() time.Duration { return jobDuration + validator.extraWorkTime },
 		DrawCompletionDelay: func() time.Duration { return 0 },
 	}
-	config := node.Config{
+	config := core.Config{
 		Host:         started,
 		Store:        validator.Disk,
 		Key:          validator.Key,
 		Genesis:      cluster.Genesis,
 		InitialModel: cluster.initialModel,
 		ShareKeys:    []*escrow.PrivateShareKey{validator.ShareKey},
-		SetAccess:    func(access *node.Access) { validator.Access = access },
+		SetAccess:    func(access *core.Access) { validator.Access = access },
 		TrustStore:   &validator.TrustStore,
 
 		BootstrapPeer:   validator.BootstrapPeer,
@@ -91,7 +92,7 @@ func (validator *Validator) Start() {
 	isMember := membership.FindLightGateway(cluster.Genesis.Membership.Hospitals, validator.Key.GetPublicKey()) >= 0
 	if isMember || validator.isStandby {
 		config.InitialModel = nil
-		started.node = light.New(config)
+		started.node = light.New(config, node.MessageTypes)
 	} else {
 		validator.Node = node.New(config)
 		started.node = validator.Node

@@ -12,7 +12,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -65,10 +65,10 @@ func newConsortium(t *testing.T, validatorCount int, seed uint64) *consortium {
 }
 
 func (consortium *consortium) startProcess(validator *nodetest.Validator) {
-	validator.AdjustConfig = func(config *node.Config) {
+	validator.AdjustConfig = func(config *core.Config) {
 		config.IsFirstStartForbidden = consortium.hasRun
 		config.BootstrapPeer = consortium.bootstrapPeer
-		config.SetAccess = func(access *node.Access) { consortium.dialed[validator.Index] = access.Peers }
+		config.SetAccess = func(access *core.Access) { consortium.dialed[validator.Index] = access.Peers }
 	}
 	validator.Start()
 	for _, peer := range consortium.listValidators() {

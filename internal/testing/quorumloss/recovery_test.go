@@ -14,7 +14,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -163,9 +163,9 @@ func (recovery *recovery) resetMember(saved *diskCopy) {
 }
 
 func (recovery *recovery) hasOtherFingerprint(member *nodetest.Validator) bool {
-	own, err := node.LoadVerifier(recovery.Genesis, member.TrustStore.Epochs)
+	own, err := core.LoadVerifier(recovery.Genesis, member.TrustStore.Epochs)
 	recovery.RequireNoError(err)
-	current, err := node.LoadVerifier(recovery.Genesis, recovery.findFounder().TrustStore.Epochs)
+	current, err := core.LoadVerifier(recovery.Genesis, recovery.findFounder().TrustStore.Epochs)
 	recovery.RequireNoError(err)
 	return own.GetEpoch() == current.GetEpoch() && own.ComputeFingerprint() != current.ComputeFingerprint()
 }

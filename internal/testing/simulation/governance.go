@@ -173,14 +173,14 @@ func (validator *validator) selectAction(overview *governance.Overview, isPropos
 	}
 }
 
-// CreateKey implements node.ShareKeyStore.
+// CreateKey implements core.ShareKeyStore.
 func (validator *validator) CreateKey() (*escrow.PrivateShareKey, error) {
 	key := escrow.DeriveShareKey(validator.world.drawSeed())
 	validator.shareKeys = append(validator.shareKeys, key)
 	return key, nil
 }
 
-// DeleteKey implements node.ShareKeyStore.
+// DeleteKey implements core.ShareKeyStore.
 func (validator *validator) DeleteKey(publicKey escrow.PublicShareKey) error {
 	validator.shareKeys = slices.DeleteFunc(validator.shareKeys, func(key *escrow.PrivateShareKey) bool {
 		return key.GetPublicKey() == publicKey

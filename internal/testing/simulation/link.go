@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/wire"
@@ -91,9 +92,9 @@ func (process *process) GetProgress(from identity.PublicKey, kind wire.Kind) (to
 	return total
 }
 
-func (process *process) setAccess(access *node.Access) {
-	context := access.GetContext()
-	if process.access == nil || process.access.GetContext().Domain.Round != context.Domain.Round {
+func (process *process) setAccess(access *core.Access) {
+	context := access.Context
+	if process.access == nil || process.access.Context.Domain.Round != context.Domain.Round {
 		threshold := context.Committee.GetThreshold()
 		shardBytes := field.ElementSize * process.world.getUpdateLength() / threshold
 		process.getEndpoint().Link.StartRound(shardBytes * process.world.getBodyScale(wire.KindShardDelivery))

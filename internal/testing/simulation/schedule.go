@@ -45,7 +45,7 @@ type Schedule struct {
 	RollsBackModel bool
 	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.
 	BurstDistribution Distribution
-	// ShareKeyLifetime is that of node.Config.
+	// ShareKeyLifetime is that of core.Config.
 	ShareKeyLifetime time.Duration
 	Changes          []Change
 	Faults           []Fault

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/byzantine"
 	"tavora.example/fedledger/internal/testing/memoryspool"
@@ -60,7 +61,7 @@ type process struct {
 	virtualtime.Host
 	*validator
 	node   node.Core
-	access *node.Access
+	access *core.Access
 	// heldEvents holds the events that became due during a pause.
 	heldEvents []func()
 	// sender is the source of the message that the current event handles, or nil.
@@ -93,7 +94,7 @@ func (validator *validator) start() {
 		DrawWorkDelay:       started.drawJobDuration,
 		DrawCompletionDelay: started.drawCompletionDelay,
 	}
-	config := node.Config{
+	config := core.Config{
 		Host:       validator.addBehaviors(started),
 		Store:      observedStore{validator.disk, started},
 		Key:        validator.key,
@@ -126,9 +127,9 @@ func (validator *validator) start() {
 	})
 }
 
-func (validator *validator) newCore(config node.Config) node.Core {
+func (validator *validator) newCore(config core.Config) node.Core {
 	if validator.site != nil {
-		return light.New(config)
+		return light.New(config, node.MessageTypes)
 	}
 	return node.New(config)
 }

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 )
 
 // KeyHeader holds the validator's public key in every response, which tells the validators of one machine apart.
@@ -38,7 +38,7 @@ var assets embed.FS
 // Config holds the dependencies of the handler.
 type Config struct {
 	// Inspect never blocks. Unless the validator stops first, it calls visit on a goroutine that may read the log.
-	Inspect func(visit func(*node.Inspection))
+	Inspect func(visit func(*core.Inspection))
 	Key     identity.PublicKey
 	// Address is the configured host:port. Its host is accepted in the Host header.
 	Address        string
@@ -88,12 +88,12 @@ func isHostAllowed(requestHost, configuredAddress string) bool {
 // serveInspection answers request with the handler that build returns, or with status 503 after inspectionTimeout.
 // build may read the log. Its result may not, and so a slow client never delays the validator's shutdown.
 func (handler *handler) serveInspection(
-	writer http.ResponseWriter, request *http.Request, build func(*node.Inspection) http.Handler,
+	writer http.ResponseWriter, request *http.Request, build func(*core.Inspection) http.Handler,
 ) {
 	ctx, cancel := context.WithTimeout(request.Context(), inspectionTimeout)
 	defer cancel()
 	responses := make(chan http.Handler, 1)
-	handler.Inspect(func(inspection *node.Inspection) {
+	handler.Inspect(func(inspection *core.Inspection) {
 		if ctx.Err() == nil {
 			responses <- build(inspection)
 		}
@@ -123,13 +123,13 @@ func newJSONResponse(value any) http.Handler {
 }
 
 func (handler *handler) serveHealth(writer http.ResponseWriter, request *http.Request) {
-	handler.serveInspection(writer, request, func(*node.Inspection) http.Handler {
+	handler.serveInspection(writer, request, func(*core.Inspection) http.Handler {
 		return newTextResponse(http.StatusOK, "ok")
 	})
 }
 
 func (handler *handler) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
+	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
 		if err := CheckReadiness(inspection.Status); err != nil {
 			return newTextResponse(http.StatusServiceUnavailable, "%v", err)
 		}

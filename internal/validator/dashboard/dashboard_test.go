@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -61,7 +61,7 @@ func TestReadinessNamesTheReason(t *testing.T) {
 func TestHealthFailsWhileEventLoopIsBlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := httptest.NewRecorder()
-		NewHandler(Config{Inspect: func(func(*node.Inspection)) {}}).ServeHTTP(recorder,
+		NewHandler(Config{Inspect: func(func(*core.Inspection)) {}}).ServeHTTP(recorder,
 			httptest.NewRequest(http.MethodGet, "http://localhost/healthz", nil))
 		if recorder.Code != http.StatusServiceUnavailable {
 			t.Errorf("/healthz has status %d, expected 503", recorder.Code)

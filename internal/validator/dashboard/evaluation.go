@@ -5,7 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -48,7 +48,7 @@ func wasModelReplaced(models []protocol.RetainedModel, round uint64) bool {
 	})
 }
 
-func newEvaluationState(inspection *node.Inspection) evaluationState {
+func newEvaluationState(inspection *core.Inspection) evaluationState {
 	summary := inspection.Evaluation
 	state := evaluationState{MetricNames: []string{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
 	for index, metric := range inspection.Membership.Settings.ListMetrics() {

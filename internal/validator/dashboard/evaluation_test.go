@@ -8,7 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/wire"
@@ -79,7 +79,7 @@ func TestReplacementsFollowTheAppliedProposals(t *testing.T) {
 	expected := []*modelReplacement{
 		{}, {IsRollback: true, RestoredRound: 1}, {IsRollback: true, RestoredRound: 2}, {IsKindUnknown: true}, nil,
 	}
-	ledger.inspect(func(inspection *node.Inspection) {
+	ledger.inspect(func(inspection *core.Inspection) {
 		results := new(history).summarizeRounds(inspection).Results
 		for index := range expected {
 			if actual := results[index].Replacement; !reflect.DeepEqual(actual, expected[index]) {
@@ -95,7 +95,7 @@ func TestRollbackToTheCurrentModelIsShownWithoutItsProposal(t *testing.T) {
 	ledger.models = []protocol.RetainedModel{{EndRound: 1, IsReplaced: true, IsRestored: true}, {Round: 1}}
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
-	ledger.inspect(func(inspection *node.Inspection) {
+	ledger.inspect(func(inspection *core.Inspection) {
 		results := new(history).summarizeRounds(inspection).Results
 		if results[0].Replacement == nil || results[1].Replacement != nil {
 			t.Errorf("the results are %+v, expected a replacement in round 1 only", results)

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 )
 
 // finding is a guilty verdict.
@@ -13,7 +13,7 @@ type finding struct {
 	Hospital string `json:"hospital"`
 }
 
-func (sink metricSink) addNormMetrics(inspection *node.Inspection, results []roundResult) {
+func (sink metricSink) addNormMetrics(inspection *core.Inspection, results []roundResult) {
 	sink.addGauge("norm_limit", "Limit on the L2 norm of an update in the round in progress.", inspection.NormLimit)
 	var latest *roundResult
 	skippedCount := 0

@@ -15,7 +15,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
@@ -61,7 +61,7 @@ type testLedger struct {
 	// models ends with that of the next round to open. Every result has the zero digest.
 	models []protocol.RetainedModel
 	// adjustInspection may be nil.
-	adjustInspection func(*node.Inspection)
+	adjustInspection func(*core.Inspection)
 }
 
 func newTestLedger(t *testing.T, hospitalCount int) *testLedger {
@@ -102,7 +102,7 @@ func (ledger *testLedger) getURL() string {
 	return ledger.server.URL
 }
 
-func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
+func (ledger *testLedger) inspect(visit func(*core.Inspection)) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	status := ledger.status
@@ -111,7 +111,7 @@ func (ledger *testLedger) inspect(visit func(*node.Inspection)) {
 	checkpoint := auditlog.Head{
 		Epoch: 1, Size: ledger.frontier.Size, Root: ledger.frontier.GetRoot(),
 	}.FormatCheckpoint(&identity.Committee{}, nil)
-	inspection := &node.Inspection{
+	inspection := &core.Inspection{
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
 		NormLimit: 0.5, GuiltyHospitals: ledger.guiltyHospitals, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -106,7 +106,7 @@ type history struct {
 	summaries map[uint64]*roundSummary
 }
 
-func (history *history) summarizeRounds(inspection *node.Inspection) recentRounds {
+func (history *history) summarizeRounds(inspection *core.Inspection) recentRounds {
 	results, credits, indexes := []roundResult{}, []hospitalCredit{}, map[string]int{}
 	getCredit := func(hospital string) *hospitalCredit {
 		if _, isListed := indexes[hospital]; !isListed {
@@ -147,7 +147,7 @@ func (history *history) summarizeRounds(inspection *node.Inspection) recentRound
 }
 
 // loadSummaries returns the summaries from lastRound backwards, up to a gap in the log or either limit.
-func (history *history) loadSummaries(log node.LogReader, lastRound uint64) (summaries []*roundSummary) {
+func (history *history) loadSummaries(log core.LogReader, lastRound uint64) (summaries []*roundSummary) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	retained, readCount := map[uint64]*roundSummary{}, 0

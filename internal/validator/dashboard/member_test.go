@@ -6,7 +6,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
@@ -17,7 +17,7 @@ import (
 // restartAsLightGateway drops the log, which a light gateway holds only since its start.
 func (ledger *testLedger) restartAsLightGateway() {
 	ledger.status.IsLightGateway = true
-	ledger.adjustInspection = func(inspection *node.Inspection) { inspection.Log = logstore.New(memorystore.New()) }
+	ledger.adjustInspection = func(inspection *core.Inspection) { inspection.Log = logstore.New(memorystore.New()) }
 }
 
 func TestLightGatewayBeforeItReachesAValidatorInBrowser(t *testing.T) {
@@ -25,7 +25,7 @@ func TestLightGatewayBeforeItReachesAValidatorInBrowser(t *testing.T) {
 	ctx := browser.Start(t)
 	ledger := newTestLedger(t, 4)
 	ledger.status.IsLightGateway = true
-	ledger.adjustInspection = func(inspection *node.Inspection) {
+	ledger.adjustInspection = func(inspection *core.Inspection) {
 		inspection.CurrentRound = statistics.Participation{}
 		inspection.Status.Round = 0
 		inspection.Status.Rounds = []protocol.RoundStatistics{{OpenedAt: startTime}}

@@ -13,7 +13,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -51,7 +51,7 @@ func GetProgramVersion() string {
 
 // serveMetrics computes every value from one inspection, so the values agree and the validator updates no counter.
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
-	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
+	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collector{handler.newObservation(inspection)})
 		return promhttp.HandlerFor(prometheus.Gatherers{prometheus.GathererFunc(gatherProcessMetrics), registry},
@@ -144,7 +144,7 @@ func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 		float64(status.EgressBytes), nil)
 }
 
-func (sink metricSink) addRoundMetrics(inspection *node.Inspection) {
+func (sink metricSink) addRoundMetrics(inspection *core.Inspection) {
 	status := inspection.Status
 	round := status.Rounds[len(status.Rounds)-1]
 	sink.addGauge("round", "Number of the round in progress.", float64(status.Round))

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 )
 
@@ -41,14 +41,14 @@ var conditions = []struct {
 
 // observation is what the page, its notices and the metrics are computed from.
 type observation struct {
-	*node.Inspection
+	*core.Inspection
 	recentRounds
 	own ownHospital
 	// availableDiskBytes and totalDiskBytes are 0 if the data directory cannot be measured.
 	availableDiskBytes, totalDiskBytes uint64
 }
 
-func (handler *handler) newObservation(inspection *node.Inspection) *observation {
+func (handler *handler) newObservation(inspection *core.Inspection) *observation {
 	observed := &observation{
 		Inspection: inspection, recentRounds: handler.history.summarizeRounds(inspection),
 		own: summarizeOwnHospital(inspection),

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -54,7 +54,7 @@ type awaitingProposal struct {
 	ExpiresAt     time.Time `json:"expires_at"`
 }
 
-func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
+func summarizeOwnHospital(inspection *core.Inspection) ownHospital {
 	name := inspection.Status.Hospital
 	members := inspection.Membership
 	own := ownHospital{
@@ -118,7 +118,7 @@ func summarizeOwnHospital(inspection *node.Inspection) ownHospital {
 	return own
 }
 
-func summarizeWorkstation(inspection *node.Inspection, rounds []statistics.Participation, id int) ownWorkstation {
+func summarizeWorkstation(inspection *core.Inspection, rounds []statistics.Participation, id int) ownWorkstation {
 	current := &inspection.CurrentRound
 	report := inspection.FailureReports[uint32(id)]
 	summary := ownWorkstation{

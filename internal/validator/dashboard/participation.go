@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 )
 
@@ -47,7 +47,7 @@ type repeatedDropout struct {
 }
 
 // listRepeatedDropouts returns those with the most dropouts first, and no revoked ones.
-func listRepeatedDropouts(inspection *node.Inspection) []repeatedDropout {
+func listRepeatedDropouts(inspection *core.Inspection) []repeatedDropout {
 	dropouts := []repeatedDropout{}
 	for id, workstation := range inspection.Membership.Workstations {
 		dropout := repeatedDropout{Workstation: workstation.Name, Hospital: workstation.Hospital}
@@ -73,7 +73,7 @@ func listRepeatedDropouts(inspection *node.Inspection) []repeatedDropout {
 }
 
 // findParticipation returns nil unless this process has executed the end of round.
-func findParticipation(inspection *node.Inspection, round uint64) *statistics.Participation {
+func findParticipation(inspection *core.Inspection, round uint64) *statistics.Participation {
 	index := slices.IndexFunc(inspection.EndedRounds, func(ended statistics.Participation) bool {
 		return ended.Round == round
 	})
@@ -84,7 +84,7 @@ func findParticipation(inspection *node.Inspection, round uint64) *statistics.Pa
 }
 
 // listMissing omits the workstations that checked in for a round without a roster, since they did not cause its abort.
-func listMissing(inspection *node.Inspection, round uint64) missingWorkstations {
+func listMissing(inspection *core.Inspection, round uint64) missingWorkstations {
 	participation := findParticipation(inspection, round)
 	missing := missingWorkstations{Round: round, IsKnown: participation != nil, Hospitals: []*missingOfHospital{}}
 	if participation == nil || participation.IsIdle {

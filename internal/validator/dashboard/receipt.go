@@ -10,7 +10,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/statistics"
 )
 
@@ -35,7 +35,7 @@ func (handler *handler) serveReceipt(writer http.ResponseWriter, request *http.R
 			query.Get("round")).ServeHTTP(writer, request)
 		return
 	}
-	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
+	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
 		return findReceipt(inspection, round, query.Get("workstation"))
 	})
 }
@@ -88,7 +88,7 @@ var stateDescriptions = map[statistics.WorkstationState]string{
 	statistics.StateOnRoster:    "it checked in and then dropped out",
 }
 
-func describeMissingCredit(inspection *node.Inspection, result *roundResult, id int) string {
+func describeMissingCredit(inspection *core.Inspection, result *roundResult, id int) string {
 	if participation := findParticipation(inspection, result.Round); participation != nil {
 		if participation.IsIdle {
 			return "the round was idle, for a pause or a governance change"
@@ -102,7 +102,7 @@ func describeMissingCredit(inspection *node.Inspection, result *roundResult, id 
 }
 
 // findReceipt answers with status 404 only if no receipt can ever exist, and with 409 if it may later.
-func findReceipt(inspection *node.Inspection, round uint64, query string) http.Handler {
+func findReceipt(inspection *core.Inspection, round uint64, query string) http.Handler {
 	status := inspection.Status
 	id, err := findWorkstation(inspection.Membership.Workstations, query)
 	if err != nil {

@@ -3,7 +3,7 @@ package dashboard
 import (
 	"slices"
 
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 )
 
 // ownStandby describes the standby gateway of the validator's hospital.
@@ -18,7 +18,7 @@ type ownStandby struct {
 }
 
 // summarizeStandby returns nil if the hospital has no standby gateway.
-func summarizeStandby(inspection *node.Inspection) *ownStandby {
+func summarizeStandby(inspection *core.Inspection) *ownStandby {
 	status := inspection.Status
 	health := status.FindStandby(status.Hospital)
 	if health == nil {

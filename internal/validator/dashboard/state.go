@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"tavora.example/fedledger/internal/node"
+	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -45,7 +45,7 @@ type roundTiming struct {
 }
 
 func (handler *handler) serveState(writer http.ResponseWriter, request *http.Request) {
-	handler.serveInspection(writer, request, func(inspection *node.Inspection) http.Handler {
+	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
 		status := inspection.Status
 		observed := handler.newObservation(inspection)
 		body := state{

@@ -14,6 +14,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/transport/ratelimit"
@@ -22,6 +23,9 @@ import (
 
 // Session is the state of one connection. All its methods are called on the event loop.
 type Session interface {
+	// SetWorkCharger precedes the first request. charge takes the cost of work that the size of a request does not
+	// show, and is safe for concurrent use.
+	SetWorkCharger(charge func(cost time.Duration))
 	// HandleRequest calls reply once on the loop, now or later, or never if the session is closed first.
 	// The response must not be modified afterwards, except for its Status.
 	HandleRequest(request *protocol.Request, reply func(*protocol.Response))
@@ -32,17 +36,8 @@ type Session interface {
 	Close()
 }
 
-// MeteredSession is a Session that reports the cost of work which the size of a request does not show.
-type MeteredSession interface {
-	// SetWorkCharger precedes the first request. charge is safe for concurrent use.
-	SetWorkCharger(charge func(cost time.Duration))
-}
-
 // Upload receives the body of FinishUpload on the connection's goroutine.
-type Upload interface {
-	io.ReaderFrom
-	GetSizeBytes() int
-}
+type Upload = session.Upload
 
 // Timeouts bounds how long a client may hold a connection or an upload's buffer without using it.
 type Timeouts struct {
@@ -142,9 +137,7 @@ func (server *Server) ServeClient(ctx context.Context, connection *transport.Con
 
 func (client *client) openSession() {
 	client.session = client.server.OpenSession(client.connection.Key, client.reserveMemory)
-	if metered, isMetered := client.session.(MeteredSession); isMetered {
-		metered.SetWorkCharger(client.connection.Limiter.Charge)
-	}
+	client.session.SetWorkCharger(client.connection.Limiter.Charge)
 }
 
 func (client *client) post(event func()) {

@@ -1,4 +1,4 @@
-package node
+package core
 
 import (
 	"tavora.example/fedledger/internal/identity"
@@ -43,9 +43,9 @@ func computeHospitalBytes(context *round.Context, gateway identity.GatewayIndex)
 // EstimateWorkingSetBytes returns the memory for a round without remote workstations, if Config.WorkingSetBytes is
 // targetBytes.
 func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
-	context := access.context
+	context := access.Context
 	var updateBytes int64
-	self, isGateway := context.FindGateway(access.self)
+	self, isGateway := context.FindGateway(access.Self)
 	if isGateway {
 		updateBytes = min(computeHospitalBytes(context, self), ComputeUpdateMemoryBytes(context, self, targetBytes))
 	}

@@ -1,4 +1,4 @@
-package node
+package core
 
 import (
 	"time"
@@ -30,13 +30,4 @@ func (detector *SlowLinkDetector) RecordRoundTrip(now time.Time, roundTrip time.
 // IsLinkSlow waits for several measurements, because a burst of payloads also delays pings.
 func (detector *SlowLinkDetector) IsLinkSlow(now time.Time, table *peers.Table) bool {
 	return !detector.slowSince.IsZero() && now.Sub(detector.slowSince) > 2*table.GetContactTimeout()
-}
-
-func (node *Node) updateSlowLink() {
-	roles := node.roleManager.roles
-	var roundTrip time.Duration
-	if roles != nil && node.peers.IsConnected(node.state.Membership.Hospitals[roles.self.GetHospital()].Standby.Key) {
-		roundTrip = node.ledger.MeasureRoundTrip(peers.IdleInterval)
-	}
-	node.slowLink.RecordRoundTrip(node.Host.Now(), roundTrip)
 }

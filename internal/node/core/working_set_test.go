@@ -1,4 +1,4 @@
-package node
+package core
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 	context.Layout.ParameterCount = 1000
 	expected := estimateRoundBytes(context, 0) + 4000
 	for _, key := range []identity.PublicKey{hospital.Key, hospital.Standby.Key} {
-		access := &Access{context: context, self: key}
+		access := &Access{Context: context, Self: key}
 		if actual := access.EstimateWorkingSetBytes(1e9); actual != expected {
 			t.Errorf("the working set of key %v is %d bytes, expected %d", key, actual, expected)
 		}
@@ -44,7 +44,7 @@ func TestOnlyAValidatorReservesMemoryForOtherHospitals(t *testing.T) {
 		Membership: members, Study: &members.Study, Directory: membership.NewDirectory(members),
 		Committee: &identity.Committee{Keys: []identity.PublicKey{{1}}},
 	}
-	access := &Access{context: context, self: identity.PublicKey{2}}
+	access := &Access{Context: context, Self: identity.PublicKey{2}}
 	if actual := access.EstimateWorkingSetBytes(1e9); actual != 0 {
 		t.Errorf("the working set is %d bytes, expected 0", actual)
 	}

@@ -1,0 +1,63 @@
+package session
+
+import (
+	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Source reads the ledger for one Request: a validator's from its log, and a light gateway's from the validators.
+//
+// A method that answers calls Request.Respond, now or from a worker's completion. If it does neither, it is called
+// again at each update of the process. It is called only for a request that has passed the checks of its route.
+type Source interface {
+	// PrepareAttempt precedes the checks of each attempt to answer.
+	PrepareAttempt()
+	// CheckReadiness returns a refusal unless the process has caught up as far as required, which is not NeedsNothing.
+	CheckReadiness(required Readiness) *protocol.Response
+	// IsRefusalDelayed reports that the process is about to get a proof that the client needs with its refusal.
+	IsRefusalDelayed() bool
+
+	// GetPosition returns the round and the phase that the process has reached, or zeros.
+	GetPosition() (uint64, protocol.Phase)
+	GetStatus() *protocol.Status
+	// GetGateway returns the state of the phase, and the gateway that serves it or nil.
+	GetGateway() (gateway.Progress, *gateway.Gateway)
+	// GetModel returns the digest of the round's model.
+	GetModel() wire.Digest
+	// FindArtifact returns a store that has the requested artifact. It returns nil if the request waits or is refused.
+	FindArtifact() ArtifactReader
+
+	AnswerOpening()
+	// AnswerEndedOpening proves the first entry of the requested round once that has ended.
+	AnswerEndedOpening()
+	// AnswerRoster is called only if the requested round is in progress.
+	AnswerRoster()
+	// RefuseEndedRound answers with gateway.RefuseAfterResult of the requested round, which has ended.
+	RefuseEndedRound()
+	AnswerResult()
+	// AnswerReceipt proves the credit of workstation in the round in progress.
+	AnswerReceipt(workstation uint32)
+	// AnswerEndedReceipt proves the credit of workstation in the requested round, or says why it has none.
+	AnswerEndedReceipt(workstation uint32)
+	AnswerCheckpoint()
+	AnswerEntries()
+	AnswerModelList()
+}
+
+// ValidatorSource also answers the operations that a light gateway refuses.
+type ValidatorSource interface {
+	Source
+	AnswerProofs()
+	AnswerProvenEntries()
+	AnswerHead()
+	AnswerLossConfirmation()
+	AnswerGovernance()
+	AdvanceOperatorTask()
+	AdvanceMemberAction()
+}
+
+// ArtifactReader calls use with the artifact that has digest, or with nil if the disk has lost it.
+type ArtifactReader interface {
+	Read(digest wire.Digest, use func(data []byte))
+}

@@ -1,0 +1,59 @@
+package session
+
+import (
+	"io"
+
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// Upload receives the body of FinishUpload outside the event loop.
+type Upload interface {
+	io.ReaderFrom
+	GetSizeBytes() int
+}
+
+// GetUpload returns the receiver of the body after an accepted BeginUpload or BeginModelUpload, and otherwise nil.
+func (session *Session) GetUpload() Upload {
+	if upload := session.connection.GetUpload(); upload != nil {
+		return upload
+	}
+	if session.modelUpload != nil {
+		return session.modelUpload
+	}
+	return nil
+}
+
+// ModelUpload receives the file of a proposed model.
+type ModelUpload struct {
+	action *governance.Action
+	File   []byte
+}
+
+// GetSizeBytes returns the size of the file.
+func (upload *ModelUpload) GetSizeBytes() int {
+	return upload.action.Propose.Change.Manifest.GetFileSize()
+}
+
+// ReadFrom reads the whole file.
+func (upload *ModelUpload) ReadFrom(source io.Reader) (int64, error) {
+	upload.File = make([]byte, upload.GetSizeBytes())
+	count, err := io.ReadFull(source, upload.File)
+	return int64(count), err
+}
+
+// AcceptModelUpload answers a BeginModelUpload whose action is a valid proposal of a model.
+func (request *Request) AcceptModelUpload() {
+	request.session.modelUpload = &ModelUpload{action: request.Action}
+	request.Respond(&protocol.Response{})
+}
+
+// takeModelUpload turns the request that completes a model's upload into the proposal of that model.
+func (request *Request) takeModelUpload() {
+	upload := request.session.modelUpload
+	request.session.modelUpload = nil
+	if upload != nil && request.Operation == protocol.FinishUpload {
+		request.Request = &protocol.Request{Operation: protocol.SubmitAction, Action: upload.action}
+		request.ModelUpload = upload
+	}
+}
