@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/memorystore"

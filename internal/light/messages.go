@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
-	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/transfer"
@@ -53,7 +53,7 @@ func (outbox *outbox) Submit(kind protocol.PayloadKind, body []byte) wire.Digest
 		entry.group, _ = wire.Decode[protocol.CheckInCertificate](body)
 		entry.subject = entry.group.Group.ComputeDigest(domain)
 		if outbox.findEntry(entry.subject) == nil {
-			payload = custody.AbbreviatePayload(payload, entry.subject, entry.group)
+			payload = gateway.AbbreviatePayload(payload, entry.subject, entry.group)
 		}
 	}
 	outbox.entries = append(outbox.entries, entry)

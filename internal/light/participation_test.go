@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node/core"
 )
 
 func TestInspectionHasARollbackToTheCurrentModel(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )

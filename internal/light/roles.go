@@ -1,9 +1,9 @@
 package light
 
 import (
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )

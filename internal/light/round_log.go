@@ -1,12 +1,12 @@
 package light
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/logstore"
-	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/core/statistics"
 )
 
 // roundLog implements core.LogReader with only the opening and the result of each of the latest rounds.
@@ -23,7 +23,7 @@ func (log roundLog) ListRound(roundNumber uint64) (start int64, entries [][]byte
 }
 
 // Prove implements core.LogReader.
-func (roundLog) Prove(int64, string) (*auditlog.Proof, error) { return nil, logstore.ErrAbsent }
+func (roundLog) Prove(int64, string) (*auditlog.Proof, error) { return nil, errors.ErrUnsupported }
 
 // CountMissing implements core.LogReader. A light gateway fetches no log.
 func (roundLog) CountMissing() int64 { return 0 }

@@ -3,9 +3,9 @@ package light
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/deadline"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
@@ -24,7 +24,7 @@ type timer struct {
 	// or the others have stated none for the contact timeout or a quarter of the phase.
 	foundAt     time.Time
 	isConfirmed bool
-	resumption  deadline.Resumption
+	resumption  core.Resumption
 }
 
 func (timer *timer) update() {

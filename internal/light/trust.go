@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/transfer"

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/escrow"
 )
 

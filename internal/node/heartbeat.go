@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -56,18 +56,18 @@ func (sender *heartbeatSender) sendHeartbeat() {
 // sendStatus sends each of recipients a heartbeat with its own echo.
 func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
 	status := sender.getPeerStatus()
-	var slotCounts map[custody.Account]int
+	var slotCounts map[gateway.Account]int
 	if sender.roleManager.roles != nil && sender.roleManager.roles.custodian != nil && len(recipients) > 0 {
 		slotCounts = sender.roleManager.roles.custodian.CountUsedSlots()
 	}
 	for _, key := range recipients {
 		status.Echo = peers.Echo{IsHeard: sender.peers.IsConnected(key)}
 		status.Height = sender.state.Height
-		if gateway, isFound := sender.state.FindGateway(key); isFound {
+		if index, isFound := sender.state.FindGateway(key); isFound {
 			if sender.access.IsLightPeer(key) {
-				status.Height = uint64(len(sender.state.ListEvents(gateway.GetHospital())))
+				status.Height = uint64(len(sender.state.ListEvents(index.GetHospital())))
 			}
-			account := custody.Account{Phase: status.Phase, Gateway: gateway}
+			account := gateway.Account{Phase: status.Phase, Gateway: index}
 			status.Echo.OwnSlotCount = slotCounts[account]
 			account.IsRemote = true
 			status.Echo.RemoteSlotCount = slotCounts[account]

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/core/peers"
 )
 
 // lagDetector tracks whether this validator is behind the others.

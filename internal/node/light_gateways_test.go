@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
@@ -12,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/merkle"

@@ -3,12 +3,12 @@ package node
 import (
 	"maps"
 
+	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
-	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"

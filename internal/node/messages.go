@@ -3,11 +3,11 @@ package node
 import (
 	"errors"
 
+	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )

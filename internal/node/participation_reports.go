@@ -1,8 +1,8 @@
 package node
 
 import (
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/core/session"
-	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"

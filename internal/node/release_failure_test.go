@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )

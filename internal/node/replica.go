@@ -4,17 +4,17 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/artifact"
+	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/session"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
-	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/node/logstore"
-	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/round"
 )
 

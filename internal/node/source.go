@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core/session"
-	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"

@@ -2,8 +2,8 @@ package node
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )

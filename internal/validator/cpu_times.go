@@ -3,7 +3,7 @@ package validator
 import (
 	"github.com/prometheus/procfs"
 
-	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/core/statistics"
 )
 
 // readCPUTimes returns zeros on a system without /proc.

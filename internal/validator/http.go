@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/durable/descriptors"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/validator/dashboard"
 )
 

@@ -2,10 +2,10 @@ package validator
 
 import (
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"

@@ -11,6 +11,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/durable/descriptors"
 	"tavora.example/fedledger/internal/durable/textfile"
@@ -20,7 +21,6 @@ import (
 	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/store"

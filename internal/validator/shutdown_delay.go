@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core"
 )
 
 // addressHandoverTime covers an agent's wait for a receipt, or its longest backoff, and its request for an opening.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"

@@ -8,7 +8,7 @@ import (
 	"path"
 	"slices"
 
-	"tavora.example/fedledger/internal/node/artifact"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/round"

@@ -7,7 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/apiclient"
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/ledgertest"
 	"tavora.example/fedledger/internal/testing/nodetest"

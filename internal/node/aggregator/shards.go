@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core/repair"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"

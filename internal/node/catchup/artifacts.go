@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )

@@ -2,8 +2,8 @@ package catchup
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/peers"
 )
 
 // longerLog is the longest certified log that a peer has shown while the own one was shorter.

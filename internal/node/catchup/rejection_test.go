@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/artifact"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/virtualtime"

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/artifact"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"

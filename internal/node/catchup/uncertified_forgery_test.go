@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/node/catchup"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/round/migration"
 	"tavora.example/fedledger/internal/testing/memorystore"

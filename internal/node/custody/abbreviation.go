@@ -1,27 +1,13 @@
 package custody
 
 import (
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // A check-in certificate is mostly its group, which the gateway has just sent on the same connections. Its broadcast
 // therefore only names the group. The ledger orders, stores and serves the whole certificate.
-
-// minAbbreviatedBytes exempts the certificates whose transfer costs less than the fetch after a missed delivery.
-const minAbbreviatedBytes = 8 << 10
-
-// AbbreviatePayload returns the broadcast form of payload, whose body is the first certificate of the group subject.
-func AbbreviatePayload(
-	payload protocol.Payload, subject wire.Digest, certificate *protocol.CheckInCertificate,
-) protocol.Payload {
-	if len(payload.Body) >= minAbbreviatedBytes {
-		reference := protocol.CheckInReference{Subject: subject, Acknowledgements: certificate.Acknowledgements}
-		payload.Kind = protocol.PayloadCheckInReference
-		payload.Body = wire.Encode(reference)
-	}
-	return payload
-}
 
 // AbbreviateCertificate abbreviates an own protocol.PayloadCheckIns if this validator could expand it too.
 func (custodian *Custodian) AbbreviateCertificate(payload *protocol.Payload) *protocol.Payload {
@@ -31,7 +17,7 @@ func (custodian *Custodian) AbbreviateCertificate(payload *protocol.Payload) *pr
 	if group == nil {
 		return payload
 	}
-	return new(AbbreviatePayload(*payload, subject, certificate))
+	return new(gateway.AbbreviatePayload(*payload, subject, certificate))
 }
 
 // ExpandCertificate undoes AbbreviatePayload, and reports whether it could.

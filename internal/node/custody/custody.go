@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
@@ -46,7 +47,7 @@ type Custodian struct {
 	liveBatches   []*holding
 	updatedHeight uint64
 	// invalidCounts counts the deliveries that failed verification. An honest gateway makes none.
-	invalidCounts   map[Account]int
+	invalidCounts   map[gateway.Account]int
 	repairAccounts  map[identity.GatewayIndex]repairAccount
 	splitDeliveries map[identity.GatewayIndex]splitDelivery
 	// deliveredCounts counts the check-ins from each gateway.
@@ -60,7 +61,7 @@ type Custodian struct {
 // holding is one delivery. stored is nil until it is verified and synced.
 type holding struct {
 	subject wire.Digest
-	account Account
+	account gateway.Account
 	stored  *record
 	// group is set from the delivery of check-ins until their first certificate.
 	group *protocol.CheckInGroup
@@ -80,7 +81,7 @@ type holding struct {
 // New returns the custodian of config.State, with what an earlier process stored for that round.
 func New(config Config) *Custodian {
 	custodian := &Custodian{
-		Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[Account]int{},
+		Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[gateway.Account]int{},
 		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
 	}
 	custodian.deliveredCounts = map[identity.GatewayIndex]int{}
@@ -111,7 +112,7 @@ func (custodian *Custodian) IsHeld(subject wire.Digest) bool {
 // reserveSlot returns a new holding for subject. It answers a repeated or refused delivery, and returns nil.
 // commitment is nil for a group.
 func (custodian *Custodian) reserveSlot(
-	account Account, subject wire.Digest, commitment *protocol.BatchCommitment,
+	account gateway.Account, subject wire.Digest, commitment *protocol.BatchCommitment,
 ) *holding {
 	if held := custodian.holdings[subject]; held != nil {
 		custodian.acknowledge(held)
@@ -120,14 +121,14 @@ func (custodian *Custodian) reserveSlot(
 	// A finalized batch is needed for the sum even if this validator saw other batches of its gateway first.
 	// Invalid deliveries are limited in any case: each costs a verification, during which the batch is not repaired.
 	usage := custodian.computeUsage(account)
-	usage.isSlotShared = custodian.replacesMemberBatch(account, commitment)
+	usage.IsSlotShared = custodian.replacesMemberBatch(account, commitment)
 	isFinalized := custodian.State.GetVerdict(subject) == round.VerdictAccepted
-	if custodian.invalidCounts[account] >= usage.slotLimit || usage.CountFreeSlots() <= 0 && !isFinalized {
-		refusal := fmt.Sprintf("the limit of %d deliveries is reached", usage.slotLimit)
+	if custodian.invalidCounts[account] >= usage.SlotLimit || usage.CountFreeSlots() <= 0 && !isFinalized {
+		refusal := fmt.Sprintf("the limit of %d deliveries is reached", usage.SlotLimit)
 		custodian.sendReply(account.Gateway, protocol.DeliveryReply{Subject: subject, Refusal: refusal})
 		return nil
 	}
-	if err := custodian.checkDiskReserve(account, usage.deliveryCount); err != nil {
+	if err := custodian.checkDiskReserve(account, usage.DeliveryCount); err != nil {
 		reply := protocol.DeliveryReply{Subject: subject, Refusal: err.Error(), IsMissing: true}
 		custodian.sendReply(account.Gateway, reply)
 		return nil

@@ -3,6 +3,7 @@ package custody
 import (
 	"fmt"
 
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -23,7 +24,7 @@ const (
 // Every shard stays until the round ends, and any number of members may be faulty. So a further batch needs room for
 // one from each gateway on the roster. A gateway whose batches stay unordered needs more, so it is refused first.
 // A finalized batch is no exception, because other validators can certify it. If it stays a head, it is repaired.
-func (custodian *Custodian) checkDiskReserve(account Account, deliveryCount int) error {
+func (custodian *Custodian) checkDiskReserve(account gateway.Account, deliveryCount int) error {
 	state := custodian.State
 	isMemberBatch := account.Phase == protocol.PhaseSubmit &&
 		!state.Committee.HasValidator(account.Gateway.GetHospital())
@@ -62,7 +63,7 @@ func (custodian *Custodian) countUnwrittenShards() (count int) {
 
 // countExcessBatches counts the deliveries of account that the ledger has not accepted, except for one, because an
 // honest gateway does not wait for the finalization of its previous batch.
-func (custodian *Custodian) countExcessBatches(account Account) int {
+func (custodian *Custodian) countExcessBatches(account gateway.Account) int {
 	count := 0
 	for _, held := range custodian.holdings {
 		if held.account == account && custodian.State.GetVerdict(held.subject) != round.VerdictAccepted {

@@ -3,7 +3,7 @@ package custody_test
 import (
 	"testing"
 
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )

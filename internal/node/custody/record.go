@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/secagg/layerproof"
@@ -30,7 +31,7 @@ const (
 // record is what a validator stores before it acknowledges a delivery. It is immutable.
 type record struct {
 	Subject wire.Digest
-	Account Account
+	Account gateway.Account
 	// Accepted and Shares describe a check-in group.
 	Accepted protocol.Bitmap `cbor:",omitempty"`
 	Shares   []storedShares  `cbor:",omitempty"`

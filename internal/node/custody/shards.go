@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -45,7 +46,7 @@ func (custodian *Custodian) HandleShard(
 	if !isNeeded {
 		return nil
 	}
-	account := Account{
+	account := gateway.Account{
 		Phase: protocol.PhaseSubmit, Gateway: from, IsRemote: manifest.Commitment.Hospital != from.GetHospital(),
 	}
 	held := custodian.reserveSlot(account, subject, &manifest.Commitment)

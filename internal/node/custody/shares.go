@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -36,7 +37,7 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 		return fmt.Errorf("group has %d check-ins, expected at most the member's quota of %d",
 			len(group.CheckIns), sender.Quota)
 	}
-	account := Account{
+	account := gateway.Account{
 		Phase: protocol.PhaseCheckIn, Gateway: group.Gateway, IsRemote: group.Hospital != group.Gateway.GetHospital(),
 	}
 	held := custodian.reserveSlot(account, group.ComputeDigest(state.Domain), nil)

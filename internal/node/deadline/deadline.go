@@ -8,10 +8,11 @@ package deadline
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
@@ -62,7 +63,7 @@ type Timer struct {
 	peerLead time.Duration
 	// wasInOutage and couldStart are the values of isInOutage and canStart at updatedAt.
 	wasInOutage, couldStart bool
-	resumption              Resumption
+	resumption              core.Resumption
 	// gracePause is the time from dueAt to updatedAt in which the grace period did not run.
 	gracePause time.Duration
 	// overloadPause is the part of gracePause that local computation has caused, and overloadCredit what remains of

@@ -3,8 +3,8 @@ package deadline
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -123,3 +123,8 @@ func (timer *Timer) computeBound(gateway identity.GatewayIndex) time.Duration {
 
 // GetBound implements gateway.Timer.
 func (timer *Timer) GetBound() time.Duration { return timer.computeBound(timer.Self) }
+
+// AwaitsRepeatedUploads implements gateway.Timer.
+func (timer *Timer) AwaitsRepeatedUploads() bool {
+	return timer.phase == protocol.PhaseSubmit && timer.resumption.IsRecent(timer.host.Now(), timer.peers)
+}

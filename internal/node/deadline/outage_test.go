@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 

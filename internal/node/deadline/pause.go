@@ -3,7 +3,7 @@ package deadline
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/protocol"
 )
 

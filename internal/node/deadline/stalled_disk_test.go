@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/store"
 )
 

@@ -34,6 +34,29 @@ func TestEachPackageImportsOnlyEarlierLayers(t *testing.T) {
 	}
 }
 
+func TestNodeAndLightImportNothingOfEachOther(t *testing.T) {
+	source := loadSource(t)
+	for root, forbidden := range map[string]string{"light": "node", "node": "light"} {
+		isVisited := map[string]bool{root: true}
+		for queue := []string{root}; len(queue) > 0; queue = queue[1:] {
+			for _, file := range source.files[queue[0]] {
+				for _, importPath := range listImports(file) {
+					name, isOwn := getPackageName(importPath)
+					if found, _ := source.findLayer(name); isOwn && found.name == forbidden {
+						t.Errorf("%v: package %s depends on %s", source.positions.Position(file.Pos()), root, name)
+					} else if isOwn && !isVisited[name] {
+						isVisited[name] = true
+						queue = append(queue, name)
+					}
+				}
+			}
+		}
+		if !isVisited["core/session"] {
+			t.Errorf("package %s depends on %v, expected core/session among them", root, isVisited)
+		}
+	}
+}
+
 func TestProductBinaryHasNoTestPackage(t *testing.T) {
 	source, isVisited := loadSource(t), map[string]bool{}
 	var visit func(importPath, importer string)

@@ -5,13 +5,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/bench/scenario"

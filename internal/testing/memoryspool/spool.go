@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/core/gateway"
 )
 
 // Spool is not safe for concurrent use, except for reads of its files.

@@ -32,17 +32,17 @@ var aggregateBugs = []bug{{
 	original: "hasSeed := aggregator.masks != nil", replacement: "hasSeed := true",
 	detectors: []string{"node/aggregator.TestValidatorThatExpandsNoStripeVotesForTheSameSeed"},
 }, {
-	name: "spool: an upload in progress stays in the sealed sum", file: "node/gateway/upload_sum.go",
+	name: "spool: an upload in progress stays in the sealed sum", file: "core/gateway/upload_sum.go",
 	original: "source.applyChunk(index, chunk, field.SubtractVector)", replacement: "",
-	detectors: []string{"node/gateway.TestUploadInProgressIsInNoBatchUntilItIsComplete"},
+	detectors: []string{"core/gateway.TestUploadInProgressIsInNoBatchUntilItIsComplete"},
 }, {
-	name: "spool: a sum is used after a failed move", file: "node/gateway/upload_sum.go",
+	name: "spool: a sum is used after a failed move", file: "core/gateway/upload_sum.go",
 	original: "return !sum.isCorrupt.Load()", replacement: "return true",
-	detectors: []string{"node/gateway.TestAbandonedUploadLeavesTheSumEvenIfItsFileIsCorrupt"},
+	detectors: []string{"core/gateway.TestAbandonedUploadLeavesTheSumEvenIfItsFileIsCorrupt"},
 }, {
-	name: "spool: a dropped member stays in the sum", file: "node/gateway/upload_vector.go",
+	name: "spool: a dropped member stays in the sum", file: "core/gateway/upload_vector.go",
 	original: "applyTerms(subtracted,", replacement: "applyTerms(subtracted[:0],",
-	detectors: []string{"node/gateway.TestSpooledMemberWithAWrongFingerprintIsBlamedAndSubtracted"},
+	detectors: []string{"core/gateway.TestSpooledMemberWithAWrongFingerprintIsBlamedAndSubtracted"},
 }, {
 	name: "a codeword needs one digest less", file: "node/aggregator/decode.go",
 	original: "matchCount >= 2*layout.RowCount-1", replacement: "matchCount >= 2*layout.RowCount-2",

@@ -12,19 +12,19 @@ var deadlineBugs = []bug{{
 }, {
 	name: "grace period runs during share verification", file: "node/deadline/notice.go",
 	original: "timer.isGroupPending != nil && timer.isGroupPending()", replacement: "false",
-	detectors: []string{"node/gateway.TestPunctualCheckInIsAdmittedHoweverSlowItsVerification"},
+	detectors: []string{"core/gateway.TestPunctualCheckInIsAdmittedHoweverSlowItsVerification"},
 }, {
 	name: "each new group pauses the grace period", file: "node/deadline/notice.go",
 	original: "timer.isGroupPending == nil && ", replacement: "",
-	detectors: []string{"node/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
+	detectors: []string{"core/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
 }, {
-	name: "check-ins after the deadline are sealed singly", file: "node/gateway/sealing.go",
+	name: "check-ins after the deadline are sealed singly", file: "core/gateway/sealing.go",
 	original: " && !sealer.members.isCollectingCheckIns(hospital)", replacement: "",
-	detectors: []string{"node/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots"},
+	detectors: []string{"core/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots"},
 }, {
-	name: "disconnection drops a check-in", file: "node/gateway/member.go",
+	name: "disconnection drops a check-in", file: "core/gateway/member.go",
 	original: "if member.checkIn != nil {", replacement: "if false {",
-	detectors: []string{"node/gateway.TestPunctualCheckInSurvivesAFailoverAfterTheDeadline"},
+	detectors: []string{"core/gateway.TestPunctualCheckInSurvivesAFailoverAfterTheDeadline"},
 }, {
 	name: "payload of the next round is charged", file: "ledger/mempool/pending.go",
 	original: "payload.Round > pool.round {", replacement: "payload.Round > pool.round+1 {",
@@ -61,7 +61,7 @@ var deadlineBugs = []bug{{
 	original: "timer.timeLimit = *saved", replacement: "",
 	detectors: []string{"node/deadline.TestRestartsOfAllValidatorsExtendAPhaseOnce"},
 }, {
-	name: "one peer sets the deadline", file: "node/peers/deadlines.go",
+	name: "one peer sets the deadline", file: "core/peers/deadlines.go",
 	original: "deadlines[committee.GetThreshold()-1]", replacement: "deadlines[0]",
 	detectors: []string{
 		"node.TestFaultyValidatorCannotEndAPhaseEarlyOrHoldItPastItsBound",
@@ -104,15 +104,15 @@ var deadlineBugs = []bug{{
 	original: "return boundBatchCount * bounds.GetBatchTime(hospital)", replacement: "return 3 * MinBatchTime",
 	detectors: []string{"testing/simulation.TestPunctualWorkstationIsCreditedWithALargeModelOnASlowLink"},
 }, {
-	name: "a hung upload stays live", file: "node/gateway/drain.go",
+	name: "a hung upload stays live", file: "core/gateway/drain.go",
 	original: "return member.idleTime < timeout", replacement: "return timeout > 0",
 	detectors: []string{"node/deadline.TestHungWorkstationHoldsTheUploadsForTheGracePeriodAndABatch"},
 }, {
-	name: "a slow upload is not live", file: "node/gateway/drain.go",
+	name: "a slow upload is not live", file: "core/gateway/drain.go",
 	original: "isIdle = !hasProgressed", replacement: "isIdle = true || hasProgressed",
 	detectors: []string{"node/deadline.TestUploadThatBeganBeforeTheDeadlineMayEndAfterIt"},
 }, {
-	name: "drafts outlast the grace period", file: "node/gateway/batch_expiry.go",
+	name: "drafts outlast the grace period", file: "core/gateway/batch_expiry.go",
 	original: "if !sealer.isDue() ||", replacement: "if true ||",
-	detectors: []string{"node/gateway.TestStaggeredCountersignaturesCostNoCredit"},
+	detectors: []string{"core/gateway.TestStaggeredCountersignaturesCostNoCredit"},
 }}

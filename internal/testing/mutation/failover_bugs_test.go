@@ -14,9 +14,9 @@ var failoverBugs = []bug{{
 	original: " && node.peers.IsHeardByQuorum(node.state.Committee)", replacement: "",
 	detectors: []string{"testing/simulation.TestWorkstationsEarnWhileEitherOwnGatewayWorks"},
 }, {
-	name: "restarted gateway forgets its used slots", file: "node/gateway/slots.go",
+	name: "restarted gateway forgets its used slots", file: "core/gateway/slots.go",
 	original: " - slots.countEarlierSlots(account)", replacement: "",
-	detectors: []string{"node/gateway.TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot"},
+	detectors: []string{"core/gateway.TestGatewayThatLosesItsDiskInMidChainKeepsItsLastSlot"},
 }, {
 	name: "stated time is not capped", file: "../workstation/update.go",
 	original: "response.ReceiptWithin, maxWait", replacement: "response.ReceiptWithin, 10*maxWait",

@@ -6,7 +6,7 @@ var lateRequestBugs = []bug{{
 	original: "return output.Probes", replacement: "return nil",
 	detectors: []string{"testing/simulation.TestUploadInTheLastSecondIsCreditedWheneverItsGatewayHasFailed"},
 }, {
-	name: "a due gateway ignores remote check-ins", file: "node/gateway/check_in.go",
+	name: "a due gateway ignores remote check-ins", file: "core/gateway/check_in.go",
 	original: "member := gateway.admit(",
 	replacement: "if gateway.isDue() && gateway.Round.Directory.GetEligibleHospital(workstation) != " +
 		"int(gateway.Hospital) { return }; member := gateway.admit(",
@@ -16,7 +16,7 @@ var lateRequestBugs = []bug{{
 	original: "servedAt.After(servedSince)", replacement: "!isCheckIn && servedAt.After(servedSince)",
 	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
 }, {
-	name: "the last batch waits for a trickling upload", file: "node/gateway/drain.go",
+	name: "the last batch waits for a trickling upload", file: "core/gateway/drain.go",
 	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
 	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},
 }}

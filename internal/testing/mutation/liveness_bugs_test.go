@@ -107,7 +107,7 @@ var livenessBugs = []bug{{
 	replacement: "Sources: fetch.sources[:1],",
 	detectors:   []string{"ledger.TestFaultyAnnouncersCannotTakeEveryRetryOfAnOffer"},
 }, {
-	name: "overload: one claim of a later phase ends readiness", file: "node/peers/peers.go",
+	name: "overload: one claim of a later phase ends readiness", file: "core/peers/peers.go",
 	original:    "count >= committee.GetThreshold()",
 	replacement: "count > 0",
 	detectors:   []string{"node.TestFaultyValidatorCannotMakeAnotherUnready"},

@@ -35,7 +35,7 @@ var modelBugs = []bug{{
 	original: "levels[len(levels)-rule.threshold]", replacement: "levels[len(levels)-1]",
 	detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
 }, {
-	name: "remote workstations report norms", file: "node/gateway/norm_reports.go",
+	name: "remote workstations report norms", file: "core/gateway/norm_reports.go",
 	original: "gateway.Roster.Members[position].Hospital == gateway.Hospital", replacement: "true",
 	detectors: []string{"node.TestRemoteClientsDoNotMoveTheNormLimit"},
 }, {

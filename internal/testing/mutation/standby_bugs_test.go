@@ -32,7 +32,7 @@ var standbyBugs = []bug{{
 	replacement: "case !instance.isHeld(entry): queue.addEntry(entry)",
 	detectors:   []string{"ledger.TestEvictedPayloadOfALaterRoundLeavesTheValidationQueues"},
 }, {
-	name: "standby: a standby has remote workstations", file: "node/custody/slots.go",
+	name: "standby: a standby has remote workstations", file: "core/gateway/slots.go",
 	original:    "context.Committee.IsLightGateway(account.Gateway) && account.IsRemote",
 	replacement: "false",
 	detectors:   []string{"node.TestValidatorsStoreNothingForARemoteClientOfAStandby"},

@@ -46,7 +46,7 @@ var trustBugs = []bug{{
 		"testing/simulation.TestGrowingConsortiumRefusesEndedEpochs",
 	},
 }, {
-	name: "a wiped validator forgets its epochs", file: "node/core/config.go",
+	name: "a wiped validator forgets its epochs", file: "core/config.go",
 	original: "verifier.Extend(trusted)", replacement: "verifier.Extend(nil)",
 	detectors: []string{"node/catchup.TestEndedEpochCannotReplaceTheLog"},
 }, {

@@ -1,9 +1,9 @@
 package nodetest
 
 import (
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/node/core/session"
 )
 
 // Session is that of a validator or of a light gateway.

@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/testing/forgery"
 	"tavora.example/fedledger/internal/wire"
 )

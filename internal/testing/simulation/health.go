@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/core/peers"
 )
 
 // This file decides when the conditions "connected quorum" and "healthy hospital" of docs/guarantees.md hold.

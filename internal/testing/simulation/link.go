@@ -3,10 +3,10 @@ package simulation
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/wire"

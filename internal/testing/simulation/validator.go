@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/light"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/byzantine"
 	"tavora.example/fedledger/internal/testing/memoryspool"

@@ -10,8 +10,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 )

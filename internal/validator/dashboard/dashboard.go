@@ -17,8 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core"
 )
 
 // KeyHeader holds the validator's public key in every response, which tells the validators of one machine apart.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/wire"

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 )
 
 // finding is a guilty verdict.

@@ -6,9 +6,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/node/logstore"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/testing/memorystore"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/store"
 )
 

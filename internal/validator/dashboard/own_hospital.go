@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/statistics"
 )
 
 // stateNames names the final states of enrolled workstations, for the page and for metric labels.

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/statistics"
 )
 
 // outcomeHeader describes the round of a receipt, whose own format has no field for that.

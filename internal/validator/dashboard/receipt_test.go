@@ -10,7 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/node/statistics"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/testing/browser"
 )
 

@@ -3,7 +3,7 @@ package dashboard
 import (
 	"slices"
 
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 )
 
 // ownStandby describes the standby gateway of the validator's hospital.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"tavora.example/fedledger/internal/node/core"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 

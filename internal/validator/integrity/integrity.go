@@ -8,9 +8,9 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node"
-	"tavora.example/fedledger/internal/node/artifact"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/round"

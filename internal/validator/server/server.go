@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 	"tavora.example/fedledger/internal/transport/ratelimit"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/protocol"
 )
 

@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/node/peers"
+	"tavora.example/fedledger/internal/core/peers"
 )
 
 // maxGatewayRoundTrip is the longest round trip to a quorum with which a gateway serves in place of its standby. A

@@ -12,10 +12,9 @@ package gateway
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/core/repair"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -44,8 +43,8 @@ func New(config Config) *Gateway {
 	}
 	bundles := &bundleList{environment: shared, remote: newRemoteFailures()}
 	slots := &slotCounter{
-		environment: shared, bundles: bundles, deliveries: map[wire.Digest]custody.Account{},
-		earlierSlotCounts: map[custody.Account]int{}, isExhausted: map[custody.Account]bool{},
+		environment: shared, bundles: bundles, deliveries: map[wire.Digest]Account{},
+		earlierSlotCounts: map[Account]int{}, isExhausted: map[Account]bool{},
 	}
 	storage := &uploadStorage{
 		environment: shared, members: members, bundles: bundles,
@@ -53,7 +52,7 @@ func New(config Config) *Gateway {
 	}
 	certifier := &certifier{
 		environment: shared, members: members, bundles: bundles, slots: slots,
-		certificateCounts: map[custody.Account]int{},
+		certificateCounts: map[Account]int{},
 	}
 	deliverer := &deliverer{environment: shared, members: members, bundles: bundles, slots: slots, certifier: certifier}
 	sealer := &sealer{

@@ -1,11 +1,11 @@
-package custody_test
+package gateway_test
 
 import (
 	"testing"
 
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
@@ -24,8 +24,8 @@ func TestMembersReduceTheStoredBatchesButNotTheSlots(t *testing.T) {
 			Membership: &membership.Membership{Hospitals: hospitals},
 			Study:      &membership.Study{Settings: membership.GetDefaultSettings(membership.PrivacyExact)},
 		}
-		gateway := identity.HospitalIndex(validatorCount).GetGateway()
-		usage := custody.Account{Phase: protocol.PhaseSubmit, Gateway: gateway}.NewUsage(context)
+		index := identity.HospitalIndex(validatorCount).GetGateway()
+		usage := gateway.Account{Phase: protocol.PhaseSubmit, Gateway: index}.NewUsage(context)
 		slotCount := usage.CountFreeSlots()
 		storedCount := 0
 		for ; usage.CountFreeSlots() > 0; storedCount++ {

@@ -1,10 +1,9 @@
-package deadline
+package core
 
 import (
 	"time"
 
-	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/core/peers"
 )
 
 const (
@@ -52,9 +51,4 @@ func (resumption *Resumption) IsRecent(now time.Time, table *peers.Table) bool {
 	// A request may precede the first update after the suspension.
 	return now.Sub(resumption.resumedAt) < table.ScaleTimeout(repeatedUploadTimeout) ||
 		resumption.isSuspended(now, table)
-}
-
-// AwaitsRepeatedUploads implements gateway.Timer.
-func (timer *Timer) AwaitsRepeatedUploads() bool {
-	return timer.phase == protocol.PhaseSubmit && timer.resumption.IsRecent(timer.host.Now(), timer.peers)
 }

@@ -1,7 +1,7 @@
 package session
 
 import (
-	"tavora.example/fedledger/internal/node/gateway"
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )

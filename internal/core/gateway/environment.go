@@ -6,7 +6,6 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -55,8 +54,8 @@ func (environment *environment) runWork(work func() (completion func())) {
 	})
 }
 
-func (environment *environment) getAccount(hospital identity.HospitalIndex) custody.Account {
-	return custody.Account{
+func (environment *environment) getAccount(hospital identity.HospitalIndex) Account {
+	return Account{
 		Phase: environment.Phase, Gateway: environment.Index, IsRemote: environment.isRemote(hospital),
 	}
 }

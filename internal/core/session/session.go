@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core"
-	"tavora.example/fedledger/internal/node/gateway"
 	"tavora.example/fedledger/internal/protocol"
 )
 

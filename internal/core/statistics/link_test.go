@@ -3,8 +3,8 @@ package statistics_test
 import (
 	"testing"
 
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )

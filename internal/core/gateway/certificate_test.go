@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/ledger/mempool"
-	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -25,7 +24,7 @@ func TestCertificatesOfOneAccountCannotSpendTheLedgerQuota(t *testing.T) {
 	shared.RequestUpdate = func(time.Duration) {}
 	submitter := &certifier{
 		environment: shared, members: &memberList{}, bundles: &bundleList{environment: shared},
-		slots: &slotCounter{isExhausted: map[custody.Account]bool{}}, certificateCounts: map[custody.Account]int{},
+		slots: &slotCounter{isExhausted: map[Account]bool{}}, certificateCounts: map[Account]int{},
 	}
 	for range mempool.QuotaPayloadCount {
 		outgoing := &delivery{encodeCertificate: func([]protocol.Acknowledgement) []byte { return nil }}

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/custody"
-	"tavora.example/fedledger/internal/node/peers"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -69,7 +69,7 @@ func TestFaultyGatewayCannotHoldCheckInOpenWithGroups(t *testing.T) {
 		if envelope.From != 3 || envelope.Message.Kind != wire.KindCheckInDelivery {
 			continue
 		}
-		for step := range custody.OwnGroupLimit {
+		for step := range gateway.OwnGroupLimit {
 			delivery := nodetest.Decode[protocol.CheckInDelivery](envelope.Message.Header)
 			delivery.Group.CheckIns[0].Signature[0] ^= byte(1 + step)
 			cluster.RunAfter(time.Duration(step)*(verificationTime-time.Second), func() {
@@ -89,7 +89,7 @@ func TestFaultyGatewayCannotHoldCheckInOpenWithGroups(t *testing.T) {
 
 // A busy gateway handles a queue of punctual check-ins one by one, partly after its deadline.
 func TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots(t *testing.T) {
-	const queueLength = 2 * custody.OwnGroupLimit
+	const queueLength = 2 * gateway.OwnGroupLimit
 	const handlingTime = 2 * time.Millisecond
 	cluster := nodetest.NewCluster(t, 4, queueLength+1)
 	runUntilCheckInDeadline(cluster, 3*handlingTime)

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/ledger"
-	"tavora.example/fedledger/internal/node/peers"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/testing/nodetest"

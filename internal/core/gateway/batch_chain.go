@@ -3,8 +3,8 @@ package gateway
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/core/repair"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/repair"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )

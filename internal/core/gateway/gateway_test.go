@@ -9,9 +9,9 @@ import (
 	"time"
 	"weak"
 
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/ledger/mempool"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/testing/nodetest"

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // certifier turns acknowledgements into certificates, within the ledger quota.
@@ -15,7 +15,7 @@ type certifier struct {
 	bundles *bundleList
 	slots   *slotCounter
 	// The next fields are what the gateway has spent of that quota.
-	certificateCounts map[custody.Account]int
+	certificateCounts map[Account]int
 	remoteBytes       int
 }
 
@@ -110,4 +110,19 @@ func (certifier *certifier) startVerification(outgoing *delivery, indexes []int)
 			}
 		}
 	})
+}
+
+// minAbbreviatedBytes exempts the certificates whose transfer costs less than the fetch after a missed delivery.
+const minAbbreviatedBytes = 8 << 10
+
+// AbbreviatePayload returns the broadcast form of payload, whose body is the first certificate of the group subject.
+func AbbreviatePayload(
+	payload protocol.Payload, subject wire.Digest, certificate *protocol.CheckInCertificate,
+) protocol.Payload {
+	if len(payload.Body) >= minAbbreviatedBytes {
+		reference := protocol.CheckInReference{Subject: subject, Acknowledgements: certificate.Acknowledgements}
+		payload.Kind = protocol.PayloadCheckInReference
+		payload.Body = wire.Encode(reference)
+	}
+	return payload
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/core/session"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/layerproof"

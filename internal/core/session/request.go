@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/node/core"
 	"tavora.example/fedledger/internal/protocol"
 )
 

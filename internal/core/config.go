@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/node/gateway"
-	"tavora.example/fedledger/internal/node/statistics"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
