@@ -3,66 +3,7 @@ package gateway
 import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/wire"
 )
-
-// Step is what the owner of a Gateway does with a workstation's request about its own contribution.
-type Step uint8
-
-// Steps.
-const (
-	// StepWait leaves the request pending until the ledger's state has changed.
-	StepWait Step = iota
-	// StepRespond sends the response of SelectStep.
-	StepRespond
-	// StepProveCredit sends the receipt.
-	StepProveCredit
-	// StepSearchEndedRound sends the receipt of an ended round, or the result of RefuseAfterResult.
-	StepSearchEndedRound
-	// StepForward calls Connection.Forward, once for each request.
-	StepForward
-)
-
-// SelectStep decides on a request of workstation, while the ledger is in phase of the round of domain.
-func SelectStep(
-	domain wire.Domain, phase protocol.Phase, progress Progress, workstation uint32, request *protocol.Request,
-) (Step, *protocol.Response) {
-	isCheckIn := request.Operation == protocol.SubmitCheckIn
-	isAdmitted := progress.HasCompleted(protocol.PhaseCheckIn, workstation)
-	refuse := func(code protocol.RefusalCode, format string, arguments ...any) (Step, *protocol.Response) {
-		return StepRespond, protocol.Refuse(code, format, arguments...)
-	}
-	switch {
-	case isCheckIn && (request.CheckIn == nil || request.CheckIn.Workstation != workstation):
-		return refuse(protocol.RefusalInvalid, "the request has no check-in of workstation %d", workstation)
-	case request.Round > domain.Round:
-		return StepWait, nil // The workstation has the opening from a validator that is ahead.
-	case request.Round < domain.Round:
-		return StepSearchEndedRound, nil
-	case isCheckIn && isAdmitted && progress.GetCheckInDigest(workstation) != request.CheckIn.ComputeDigest(domain):
-		return refuse(protocol.RefusalInvalid, "workstation %d has checked in for round %d with other secrets",
-			workstation, request.Round)
-	case isCheckIn && isAdmitted:
-		return StepRespond, &protocol.Response{}
-	case progress.HasCompleted(protocol.PhaseSubmit, workstation):
-		return StepProveCredit, nil
-	case isCheckIn && phase != protocol.PhaseCheckIn:
-		return refuse(protocol.RefusalLate, "the roster of round %d is sealed", request.Round)
-	case !isCheckIn && phase == protocol.PhaseCheckIn:
-		return StepWait, nil // The workstation has the roster from a validator that is ahead.
-	case request.Operation == protocol.GetReceipt && !isAdmitted:
-		return refuse(protocol.RefusalLate, "the roster of round %d was sealed without workstation %d",
-			request.Round, workstation)
-	case !isCheckIn && !isAdmitted:
-		return refuse(protocol.RefusalInvalid, "workstation %d is not on the roster of round %d",
-			workstation, request.Round)
-	case phase == protocol.PhaseRecovery:
-		return refuse(protocol.RefusalLate, "round %d closed without this update", request.Round)
-	case request.Operation == protocol.GetReceipt:
-		return StepWait, nil
-	}
-	return StepForward, nil
-}
 
 // RefuseAfterResult returns the refusal of a request for the round that result has ended.
 func RefuseAfterResult(result *auditlog.RoundResult) *protocol.Response {

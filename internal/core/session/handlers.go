@@ -1,7 +1,6 @@
 package session
 
 import (
-	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -41,20 +40,39 @@ func (request *Request) answerModelList() { request.Source.AnswerModelList() }
 func (request *Request) advanceSubmission() {
 	source := request.Source
 	context := request.getAccess().Context
+	domain := context.Domain
 	workstation, _ := context.Directory.FindWorkstation(request.Key) // The route admits only workstations.
 	_, phase := source.GetPosition()
 	progress, receiver := source.GetGateway()
-	step, response := gateway.SelectStep(context.Domain, phase, progress, workstation, request.Request)
+	isCheckIn := request.Operation == protocol.SubmitCheckIn
+	isAdmitted := progress.HasCompleted(protocol.PhaseCheckIn, workstation)
 	switch {
-	case step == gateway.StepRespond:
-		request.Respond(response)
-	case step == gateway.StepProveCredit:
-		source.AnswerReceipt(workstation)
-	case step == gateway.StepSearchEndedRound && request.Operation == protocol.SubmitCheckIn:
+	case isCheckIn && (request.CheckIn == nil || request.CheckIn.Workstation != workstation):
+		request.Refuse(protocol.RefusalInvalid, "the request has no check-in of workstation %d", workstation)
+	case request.Round > domain.Round: // The workstation has the opening from a validator that is ahead.
+	case request.Round < domain.Round && isCheckIn:
 		request.answerEndedRound(source.RefuseEndedRound)
-	case step == gateway.StepSearchEndedRound:
+	case request.Round < domain.Round:
 		request.answerEndedRound(func() { source.AnswerEndedReceipt(workstation) })
-	case step == gateway.StepForward && !request.IsForwarded && receiver != nil:
+	case isCheckIn && isAdmitted && progress.GetCheckInDigest(workstation) != request.CheckIn.ComputeDigest(domain):
+		request.Refuse(protocol.RefusalInvalid, "workstation %d has checked in for round %d with other secrets",
+			workstation, request.Round)
+	case isCheckIn && isAdmitted:
+		request.Respond(&protocol.Response{})
+	case progress.HasCompleted(protocol.PhaseSubmit, workstation):
+		source.AnswerReceipt(workstation)
+	case isCheckIn && phase != protocol.PhaseCheckIn:
+		request.Refuse(protocol.RefusalLate, "the roster of round %d is sealed", request.Round)
+	case !isCheckIn && phase == protocol.PhaseCheckIn: // The workstation has the roster from a validator that is ahead.
+	case request.Operation == protocol.GetReceipt && !isAdmitted:
+		request.Refuse(protocol.RefusalLate, "the roster of round %d was sealed without workstation %d",
+			request.Round, workstation)
+	case !isCheckIn && !isAdmitted:
+		request.Refuse(protocol.RefusalInvalid, "workstation %d is not on the roster of round %d",
+			workstation, request.Round)
+	case phase == protocol.PhaseRecovery:
+		request.Refuse(protocol.RefusalLate, "round %d closed without this update", request.Round)
+	case request.Operation != protocol.GetReceipt && !request.IsForwarded && receiver != nil:
 		request.IsForwarded = true
 		request.session.connection.Forward(receiver, workstation, request.Request, request.Respond)
 	}
