@@ -104,7 +104,7 @@ func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status
 	}
 }
 
-// HandlePeerConnected greets a validator that has just been connected.
+// HandlePeerConnected sends the initial status to a validator that has just been connected.
 func (light *Node) HandlePeerConnected(key identity.PublicKey) {
 	light.sendStatus(key, light.getPeerStatus())
 }

@@ -42,7 +42,7 @@ func (timer *timer) update() {
 			timer.foundAt = now
 			timer.resumption.RecordStart(now, deadline, timer.getTimeout())
 		}
-		// A stated deadline moves if the quorum is lost before it, so only the validators' word ends the phase.
+		// A stated deadline moves if the quorum is lost before it, so the phase ends when f+1 heartbeats set IsDue.
 		timer.dueAt, _ = timer.peers.FindDueTime(timer.context.Committee, timer.context.Domain.Round, timer.phase)
 	case timer.isStarted():
 		// The validators' timers pause without a quorum.

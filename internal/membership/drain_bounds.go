@@ -14,8 +14,8 @@ const (
 	// boundBatchCount counts the batch that is in transit at the deadline, the last one, and a repetition of that by
 	// the standby, which shares the link.
 	boundBatchCount = 3
-	// faultyColleagueCount is the number of faulty workstations whose drafts the bound of the uploads covers.
-	faultyColleagueCount = 16
+	// maxFaultyWorkstationCount is the number of faulty workstations whose drafts the bound of the uploads covers.
+	maxFaultyWorkstationCount = 16
 )
 
 // DrainBounds computes for how long after a deadline the validators wait for a hospital's gateways (docs/protocol.md,
@@ -67,7 +67,7 @@ func (bounds DrainBounds) GetDeliveryTime(hospital *Hospital) time.Duration {
 // GetRedraftTime returns the evidence time of the drafts that faulty workstations of hospital can force. Each draft
 // takes it twice: until its first countersignature, and in the wait for the others.
 func (bounds DrainBounds) GetRedraftTime(hospital *Hospital) time.Duration {
-	return 2 * time.Duration(min(faultyColleagueCount, hospital.Quota)) * bounds.evidenceTime
+	return 2 * time.Duration(min(maxFaultyWorkstationCount, hospital.Quota)) * bounds.evidenceTime
 }
 
 // GetUploadBound returns H(h), the bound of hospital after the upload deadline.

@@ -2,7 +2,7 @@ package membership
 
 const (
 	defaultRemoteBatchLimit = 12
-	// legacyRemoteBatchLimit was the default before protocol 5, when remote batches were not rationed.
+	// legacyRemoteBatchLimit was the default before protocol 5, when remote batches had no slot quota.
 	legacyRemoteBatchLimit = 4
 )
 

@@ -77,7 +77,7 @@ func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
 	}
 }
 
-// HandlePeerConnected greets a peer that has just connected.
+// HandlePeerConnected sends the initial status to a peer that has just connected.
 func (node *Node) HandlePeerConnected(key identity.PublicKey) {
 	node.heartbeats.sendStatus(key)
 	node.heartbeats.sendEvents(key, peers.Status{}) // A light gateway may have restarted since its last heartbeat.

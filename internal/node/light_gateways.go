@@ -69,7 +69,7 @@ func (sender *heartbeatSender) sendLightHeartbeats(status peers.Status) {
 	if sender.lightHeartbeats.position != previousPosition {
 		sender.sendStatus(sender.access.ReplacedKeys...)
 	}
-	// A light gateway dials and greets first, so nothing is queued for one that is down.
+	// A light gateway dials and sends its status first, so nothing is queued for one that is down.
 	sender.sendStatus(slices.DeleteFunc(recipients, func(key identity.PublicKey) bool {
 		return !sender.peers.IsConnectedAt(key, now)
 	})...)

@@ -100,7 +100,7 @@ func decodeValidated[T any](payload *protocol.Payload) *T {
 
 // sealCompleteRoster saves the commit of the roster notices, which would protect nobody from a censor.
 func (state *State) sealCompleteRoster() {
-	if state.IsNobodyMissing() && state.agreeOnTime(protocol.PayloadEarlyNotice) {
+	if state.IsPhaseComplete() && state.agreeOnTime(protocol.PayloadEarlyNotice) {
 		state.sealRoster()
 	}
 }

@@ -224,8 +224,8 @@ func (state *State) CountMissing(hospital identity.HospitalIndex) int {
 	return state.CountExpected(hospital) - state.completedCounts[hospital]
 }
 
-// IsNobodyMissing reports whether the current phase has heard from every workstation, and from at least one.
-func (state *State) IsNobodyMissing() bool {
+// IsPhaseComplete reports whether the current phase has heard from every workstation, and from at least one.
+func (state *State) IsPhaseComplete() bool {
 	for hospital := range state.completedCounts {
 		if state.CountMissing(identity.HospitalIndex(hospital)) > 0 {
 			return false

@@ -13,8 +13,8 @@ type Attempt struct {
 	deadline  time.Time
 	// stallAt is deadline, or an earlier time for an attempt at another hospital.
 	stallAt time.Time
-	// promisedAt is the time that the gateway has stated for the receipt, or zero.
-	promisedAt time.Time
+	// receiptDeadline is the time that the gateway has stated for the receipt, or zero.
+	receiptDeadline time.Time
 	// silentSince is zero while the gateway's heartbeats are punctual and report that a quorum hears it.
 	silentSince time.Time
 	// isOnlyLate is set while a late heartbeat is the only reason for silentSince.
@@ -67,7 +67,7 @@ func (attempt *Attempt) applyRules(now time.Time, output *Output) {
 	isSilent := !attempt.silentSince.IsZero()
 	// A wide-area upload slows the gateway's own dispersal, and lets a faulty validator order a conflicting batch. So
 	// it also waits for the time that the gateway has stated, or for a whole silence timeout.
-	abandonAt := slices.MaxFunc([]time.Time{attempt.deadline, attempt.promisedAt}, time.Time.Compare)
+	abandonAt := slices.MaxFunc([]time.Time{attempt.deadline, attempt.receiptDeadline}, time.Time.Compare)
 	// After the end of the phase, the validators wait for an own gateway. Requests to others would add to its overload.
 	request := &attempt.operation.request
 	if holdEnd := request.PhaseEnd.Add(request.MaxHoldTime); attempt.IsAtOwnGateway() && !attempt.isRefused &&
@@ -130,7 +130,7 @@ func (attempt *Attempt) allowDelivery(now time.Time) {
 
 // RecordUploadEnd reports the last byte of the update. The gateway has stated that the receipt takes receiptWithin.
 func (attempt *Attempt) RecordUploadEnd(now time.Time, receiptWithin time.Duration) {
-	attempt.promisedAt = now.Add(doubleDuration(receiptWithin, attempt.doublingCount))
+	attempt.receiptDeadline = now.Add(doubleDuration(receiptWithin, attempt.doublingCount))
 	attempt.isCommitted = !attempt.IsAtOwnGateway()
 	attempt.allowDelivery(now)
 }

@@ -29,7 +29,7 @@ func (attempt *Attempt) RequestProof(now time.Time, refusal protocol.Refusal) Pr
 		// No other gateway was usable, so only the proof can settle the operation. It may take until the end of the
 		// round, and the search for others continues meanwhile.
 		attempt.deadline = now.Add(operation.machine.config.SilenceTimeout)
-		attempt.promisedAt = time.Time{}
+		attempt.receiptDeadline = time.Time{}
 		return ProofAwaited
 	}
 	if attempt.IsAtOwnGateway() && attempt.isRefusalProvisional(refusal) {
@@ -63,7 +63,9 @@ func (attempt *Attempt) FinishWithRefusal(now time.Time, refusal protocol.Refusa
 // reportAgreedRefusal waits for a gateway that got the update in time. It may take until its bound to credit it,
 // although all others already refuse it as late.
 func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
-	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool { return !open.promisedAt.IsZero() })
+	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
+		return !open.receiptDeadline.IsZero()
+	})
 	isAwaited := operation.agreedRefusal.Code == protocol.RefusalLate && operation.isPunctual &&
 		operation.isInProgress(nil)
 	timeout := operation.request.GracePeriod

@@ -25,7 +25,7 @@ func (operation *Operation) isInProgress(excluded *Attempt) bool {
 // phase. The repeated upload then waits for the silence timeout: if the gateway resumed, its batch and the standby's
 // would share one link.
 func (attempt *Attempt) mayBePaused() bool {
-	return attempt.isOnlyLate && attempt.IsAtOwnGateway() && !attempt.promisedAt.IsZero() &&
+	return attempt.isOnlyLate && attempt.IsAtOwnGateway() && !attempt.receiptDeadline.IsZero() &&
 		!attempt.silentSince.Before(attempt.operation.request.PhaseEnd)
 }
 

@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// batch is a bundle of masked updates. The ledger credits all of its members or none.
+// batch is a bundle of masked updates. The ledger credits all of its submissions or none.
 type batch struct {
 	*bundle
 	sealer *sealer
@@ -18,15 +18,16 @@ type batch struct {
 	commitment *protocol.BatchCommitment
 	sum        []uint32
 	digest     wire.Digest
-	// uploads is set until bundleDelivering. It keeps the files of dropped members open while a worker may read them.
+	// uploads is set until bundleDelivering. It keeps the files of dropped submissions open while a worker may read
+	// them.
 	uploads []*Upload
 	// draft is set in bundleCountersigning.
 	draft *draft
-	// countersignatures and evidence are parallel to members. An element is nil until its member has answered.
-	countersignatures []*protocol.Countersignature
-	evidence          []*layerproof.Evidence
-	clippedMembers    protocol.Bitmap
-	// committedAt is when the members got the commitment. progressAt is that or the latest countersignature's time.
+	// countersignatures and evidence are parallel to submissions. An element is nil until its submission has answered.
+	countersignatures  []*protocol.Countersignature
+	evidence           []*layerproof.Evidence
+	clippedSubmissions protocol.Bitmap
+	// committedAt is when the submissions got the commitment. progressAt is that or the latest countersignature's time.
 	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
 	firstSignedAt time.Time
@@ -37,8 +38,8 @@ func newBatch(sealer *sealer, sealed *bundle) content {
 	if last := sealer.bundles.findLastBatch(sealed.hospital); last != nil {
 		sealed.parent = last.bundle
 	}
-	countersignatures := make([]*protocol.Countersignature, len(sealed.members))
-	evidence := make([]*layerproof.Evidence, len(sealed.members))
+	countersignatures := make([]*protocol.Countersignature, len(sealed.submissions))
+	evidence := make([]*layerproof.Evidence, len(sealed.submissions))
 	return &batch{bundle: sealed, sealer: sealer, countersignatures: countersignatures, evidence: evidence}
 }
 
@@ -53,11 +54,11 @@ func (batch *batch) startPreparation() {
 		parentSum = getBatch(batch.parent).sum
 	}
 	var updates []*maskedUpdate
-	for _, member := range batch.members {
-		update := member.upload.update
+	for _, submission := range batch.submissions {
+		update := submission.upload.update
 		updates = append(updates, update)
-		batch.uploads = append(batch.uploads, member.upload)
-		entry := protocol.BatchMember{Workstation: member.workstation, UpdateDigest: update.digest}
+		batch.uploads = append(batch.uploads, submission.upload)
+		entry := protocol.BatchMember{Workstation: submission.workstation, UpdateDigest: update.digest}
 		commitment.Members = append(commitment.Members, entry)
 	}
 	// The worker reads the running sum, so later updates start another.
@@ -77,7 +78,8 @@ func (batch *batch) startPreparation() {
 			batch.committedAt = sealer.Host.Now()
 			batch.progressAt = batch.committedAt
 			sealer.deliverer.startDraftDelivery(batch.bundle, encoded)
-			// The gateway projects the sum while the members project their updates, so the manifest waits only once.
+			// The gateway projects the sum while the submissions project their updates, so the manifest waits only
+			// once.
 			sealer.runWork(func() func() {
 				encoded.getProjections()
 				return func() {}
@@ -86,30 +88,31 @@ func (batch *batch) startPreparation() {
 	})
 }
 
-// recordCountersignature records the protocol.Countersign request of member, which then waits for the next commitment.
-func (gateway *Gateway) recordCountersignature(member *Member, request *protocol.Request) {
+// recordCountersignature records the protocol.Countersign request of submission, which then waits for the next
+// commitment.
+func (gateway *Gateway) recordCountersignature(submission *Submission, request *protocol.Request) {
 	gateway.RequestUpdate(0)
-	// An answer to a discarded draft only shows that the member waits for the next one.
-	if member.state != memberSealed || member.bundle.state != bundleCountersigning {
-		gateway.members.recordResponse(member)
+	// An answer to a discarded draft only shows that the submission waits for the next one.
+	if submission.state != submissionSealed || submission.bundle.state != bundleCountersigning {
+		gateway.submissions.recordResponse(submission)
 		return
 	}
-	batch := getBatch(member.bundle)
-	// A wrong answer to this draft must not make the member count as computing again.
-	if batch.draft.challenge == *request.Digest || member.askedAt.Before(batch.committedAt) {
-		gateway.members.recordResponse(member)
+	batch := getBatch(submission.bundle)
+	// A wrong answer to this draft must not make the submission count as computing again.
+	if batch.draft.challenge == *request.Digest || submission.askedAt.Before(batch.committedAt) {
+		gateway.submissions.recordResponse(submission)
 	}
-	position := slices.Index(batch.members, member)
+	position := slices.Index(batch.submissions, submission)
 	if batch.draft.challenge != *request.Digest || batch.countersignatures[position] != nil {
 		return
 	}
 	batch.countersignatures[position] = request.Countersignature
 	batch.evidence[position] = request.Evidence
 	if request.IsClipped {
-		if batch.clippedMembers == nil {
-			batch.clippedMembers = protocol.NewBitmap(len(batch.members))
+		if batch.clippedSubmissions == nil {
+			batch.clippedSubmissions = protocol.NewBitmap(len(batch.submissions))
 		}
-		batch.clippedMembers.Set(position)
+		batch.clippedSubmissions.Set(position)
 	}
 	batch.progressAt = gateway.Host.Now()
 	if batch.firstSignedAt.IsZero() {
@@ -124,15 +127,15 @@ func (batch *batch) updatePreparation() {
 	}
 	sealer := batch.sealer
 	expiresAt := getLater(batch.computeExpiry(), batch.computeOverloadExpiry())
-	batch.blameUnresponsiveMembers(expiresAt)
+	batch.blameUnresponsiveSubmissions(expiresAt)
 	switch {
-	case batch.hasUnusableMember():
+	case batch.hasUnusableSubmission():
 		sealer.bundles.endBundle(batch.bundle)
 	case slices.Contains(batch.countersignatures, nil):
-		for position, member := range batch.members {
+		for position, submission := range batch.submissions {
 			if batch.countersignatures[position] == nil {
-				member.recordRequest(sealer.Host.Now())
-				member.respond(&protocol.Response{Commitment: batch.commitment})
+				submission.recordRequest(sealer.Host.Now())
+				submission.respond(&protocol.Response{Commitment: batch.commitment})
 			}
 		}
 		sealer.RequestUpdate(expiresAt.Sub(sealer.Host.Now()))
@@ -141,28 +144,29 @@ func (batch *batch) updatePreparation() {
 	}
 }
 
-func (batch *batch) blameUnresponsiveMembers(expiresAt time.Time) {
+func (batch *batch) blameUnresponsiveSubmissions(expiresAt time.Time) {
 	isExpired := !batch.sealer.Host.Now().Before(expiresAt)
-	for position, member := range batch.members {
+	for position, submission := range batch.submissions {
 		switch {
 		case batch.countersignatures[position] != nil:
-		case isExpired && batch.sealer.members.canSuspend(member):
-			batch.sealer.members.suspendMember(batch.bundle, member)
-		case isExpired || member.state == memberDropped:
-			// A member that disconnects is charged one failure, like one that times out, so it cannot rebuild batches
-			// without limit.
+		case isExpired && batch.sealer.submissions.canSuspend(submission):
+			batch.sealer.submissions.suspendSubmission(batch.bundle, submission)
+		case isExpired || submission.state == submissionDropped:
+			// A submission that disconnects is charged one failure, like one that times out, so it cannot rebuild
+			// batches without limit.
 			timeout := expiresAt.Sub(batch.committedAt).Round(time.Millisecond)
 			refusal := refuseAsUnavailable("no countersignature arrived within %v", timeout)
-			batch.sealer.members.blameMember(batch.bundle, member, refusal)
+			batch.sealer.submissions.rejectSubmission(batch.bundle, submission, refusal)
 		}
 	}
 }
 
-// hasUnusableMember reports whether a member has left without countersigning, or is credited through another gateway.
-func (batch *batch) hasUnusableMember() bool {
-	for position, member := range batch.members {
+// hasUnusableSubmission reports whether a submission has left without countersigning, or is credited through another
+// gateway.
+func (batch *batch) hasUnusableSubmission() bool {
+	for position, submission := range batch.submissions {
 		isSigned := batch.countersignatures[position] != nil
-		if member.state != memberSealed && (!isSigned || batch.sealer.isFinalized(member)) {
+		if submission.state != submissionSealed && (!isSigned || batch.sealer.isFinalized(submission)) {
 			return true
 		}
 	}
@@ -174,7 +178,7 @@ func (batch *batch) startAssembly() {
 	encoded := batch.draft
 	batch.setState(bundleAssembling)
 	batch.draft = nil
-	manifest := &protocol.BatchManifest{Commitment: *encoded.commitment, ClippedMembers: batch.clippedMembers}
+	manifest := &protocol.BatchManifest{Commitment: *encoded.commitment, ClippedMembers: batch.clippedSubmissions}
 	for _, countersignature := range batch.countersignatures {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
@@ -184,7 +188,7 @@ func (batch *batch) startAssembly() {
 		manifest.CumulativeFingerprint = encoded.getProjections().cumulativeFingerprint
 		evidence, positions, err := encoded.collectEvidence(sealer.Round, sealer.Roster, manifest, batch.evidence)
 		if err == nil && len(positions) == 0 {
-			positions, err = encoded.findInvalidMembers(sealer.Round, sealer.Roster, manifest)
+			positions, err = encoded.findInvalidSubmissions(sealer.Round, sealer.Roster, manifest)
 		}
 		if err != nil {
 			return func() { batch.handleSpoolFailure(err) }
@@ -201,16 +205,16 @@ func (batch *batch) startAssembly() {
 	})
 }
 
-// handleSpoolFailure makes the members upload again, here or elsewhere, and charges none of them a failure.
+// handleSpoolFailure makes the submissions upload again, here or elsewhere, and charges none of them a failure.
 func (batch *batch) handleSpoolFailure(cause error) {
-	batch.sealer.members.dropMembers(batch.bundle, refuseAsSpoolFailure(cause))
+	batch.sealer.submissions.dropSubmissions(batch.bundle, refuseAsSpoolFailure(cause))
 	batch.sealer.bundles.endBundle(batch.bundle)
 }
 
 func (batch *batch) rejectCountersignatures(positions []int) {
 	refusal := protocol.Refuse(protocol.RefusalInvalid, "the countersignature or its fingerprint is wrong")
 	for _, position := range positions {
-		batch.sealer.members.blameMember(batch.bundle, batch.members[position], refusal)
+		batch.sealer.submissions.rejectSubmission(batch.bundle, batch.submissions[position], refusal)
 	}
 	batch.sealer.bundles.endBundle(batch.bundle)
 }

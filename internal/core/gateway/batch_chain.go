@@ -19,7 +19,7 @@ func (gateway *Gateway) updateChains() {
 		}
 	}
 	var heads []*round.Batch
-	for _, hospital := range gateway.members.listWaitingHospitals() {
+	for _, hospital := range gateway.submissions.listWaitingHospitals() {
 		head := gateway.Progress.GetHead(gateway.Index, hospital)
 		// A light gateway has to fetch the certificate first.
 		if head != nil && head.Certificate != nil && gateway.bundles.findLastBatch(hospital) == nil {
@@ -55,11 +55,11 @@ func (batch *batch) cancel() {
 }
 
 // isWastingLink reports whether the batch is in transit on a slow link although the ledger will reject it, because
-// another gateway has credited a member. Without that rejection its slot stays used, so others must be free.
+// another gateway has credited a submission. Without that rejection its slot stays used, so others must be free.
 func (batch *batch) isWastingLink() bool {
 	sealer := batch.sealer
 	return batch.state == bundleDelivering && len(batch.delivery.payloads) == 0 && sealer.isLinkSlow() &&
-		slices.ContainsFunc(batch.members, sealer.isFinalized) && sealer.slots.countFreeSlots(batch.hospital) > 2
+		slices.ContainsFunc(batch.submissions, sealer.isFinalized) && sealer.slots.countFreeSlots(batch.hospital) > 2
 }
 
 func (gateway *Gateway) newFetcher() *repair.Fetcher {

@@ -29,7 +29,7 @@ type draft struct {
 
 // projections are the linear images of a draft under its challenge. They depend on no countersignature.
 type projections struct {
-	// incrementFingerprint is that of the sum of the members' updates.
+	// incrementFingerprint is that of the sum of the submissions' updates.
 	incrementFingerprint []uint32
 	// cumulativeFingerprint is nil for the first batch of a chain, and rowSketches with one mask layer.
 	cumulativeFingerprint, rowSketches []byte
@@ -73,9 +73,9 @@ func (encoded *draft) computeProjections(context *round.Context, roster *round.R
 	return result
 }
 
-// findInvalidMembers returns the positions of the members whose countersignature is wrong. It checks the fingerprints
-// against the sum, and one by one only on a mismatch.
-func (encoded *draft) findInvalidMembers(
+// findInvalidSubmissions returns the positions of the submissions whose countersignature is wrong. It checks the
+// fingerprints against the sum, and one by one only on a mismatch.
+func (encoded *draft) findInvalidSubmissions(
 	context *round.Context, roster *round.Roster, manifest *protocol.BatchManifest,
 ) ([]int, error) {
 	positions := context.FindInvalidCountersignatures(roster, manifest)

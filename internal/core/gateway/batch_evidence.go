@@ -7,7 +7,7 @@ import (
 )
 
 // collectEvidence verifies the evidence of a batch with two mask layers as the validators will, and sets
-// manifest.Layers. It returns the positions of the members whose evidence is wrong. It runs outside the event loop.
+// manifest.Layers. It returns the positions of the submissions whose evidence is wrong. It runs outside the event loop.
 func (encoded *draft) collectEvidence(
 	context *round.Context, roster *round.Roster, manifest *protocol.BatchManifest, received []*layerproof.Evidence,
 ) (evidence *layerproof.BatchEvidence, invalidPositions []int, err error) {

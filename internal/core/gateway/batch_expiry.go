@@ -5,36 +5,36 @@ import (
 	"time"
 )
 
-// computeExpiry returns when the batch gives up on missing countersignatures, if the waiting members are fast.
+// computeExpiry returns when the batch gives up on missing countersignatures, if the waiting submissions are fast.
 func (batch *batch) computeExpiry() time.Time {
 	sealer := batch.sealer
 	minTimeout := sealer.TimeoutFactor.Scale(maxLag + sealer.Round.GetEvidenceTime())
 	fingerprintTime := fingerprintTimePerElement * time.Duration(sealer.Round.Layout.ParameterCount)
 	timeout := sealer.TimeoutFactor.Scale(responseTimeout + fingerprintTime + sealer.Round.GetEvidenceTime())
 	expiresAt := batch.extendTimeout(timeout)
-	if batch.isDelayedByFailedMembers() {
+	if batch.isDelayedByFailedSubmissions() {
 		expiresAt = batch.progressAt.Add(minTimeout)
 	}
 	if !sealer.isDue() || batch.firstSignedAt.IsZero() {
 		return expiresAt
 	}
-	// Each faulty member can invalidate one more draft after the deadline. So the drafts share the time until the
+	// Each faulty submission can invalidate one more draft after the deadline. So the drafts share the time until the
 	// last seal: each gets half of what remains of it, and further countersignatures do not extend that.
 	start := getLater(sealer.Timer.GetDueTime(), batch.firstSignedAt)
 	return getEarlier(expiresAt, start.Add(max(minTimeout, sealer.computeLastSealTime().Sub(start)/2)))
 }
 
-// extendTimeout returns the end of timeout times the number of silent members for each one that has signed. When most
-// are silent the likely cause is overload, which another draft would increase, since all then sign again. The
-// extension ends one timeout before the cutoff, so that faulty members cost the others only time.
+// extendTimeout returns the end of timeout times the number of silent submissions for each one that has signed. When
+// most are silent the likely cause is overload, which another draft would increase, since all then sign again. The
+// extension ends one timeout before the cutoff, so that faulty submissions cost the others only time.
 func (batch *batch) extendTimeout(timeout time.Duration) time.Time {
-	silentCount := batch.countSilentMembers()
-	extended := timeout * time.Duration(silentCount/(1+len(batch.members)-silentCount))
+	silentCount := batch.countSilentSubmissions()
+	extended := timeout * time.Duration(silentCount/(1+len(batch.submissions)-silentCount))
 	cutoff := batch.sealer.computeCutoff()
 	return batch.progressAt.Add(max(timeout, min(extended, cutoff.Sub(batch.progressAt)-timeout)))
 }
 
-func (batch *batch) countSilentMembers() (silentCount int) {
+func (batch *batch) countSilentSubmissions() (silentCount int) {
 	for _, countersignature := range batch.countersignatures {
 		if countersignature == nil {
 			silentCount++
@@ -43,8 +43,9 @@ func (batch *batch) countSilentMembers() (silentCount int) {
 	return silentCount
 }
 
-// computeOverloadExpiry returns the time until which the members that wait for the draft gain nothing from another one.
-// It depends on their own response times, so a faulty member cannot delay a fast one with it.
+// computeOverloadExpiry returns the time until which the submissions that wait for the draft gain nothing from another
+// one.
+// It depends on their own response times, so a faulty submission cannot delay a fast one with it.
 func (batch *batch) computeOverloadExpiry() time.Time {
 	sealer := batch.sealer
 	if sealer.isRemote(batch.hospital) {
@@ -61,11 +62,11 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	if responseTime > slowTime {
 		start = batch.progressAt
 	}
-	isOverloaded := min(responseTime, sealer.members.maxLateResponseTime) > slowTime
-	if isOverloaded && !batch.firstSignedAt.IsZero() && 2*batch.countSilentMembers() > len(batch.members) {
+	isOverloaded := min(responseTime, sealer.submissions.maxLateResponseTime) > slowTime
+	if isOverloaded && !batch.firstSignedAt.IsZero() && 2*batch.countSilentSubmissions() > len(batch.submissions) {
 		return start.Add(timeout)
 	}
-	// A silent member may have crashed. While another draft may fit in the bound, it keeps half of the spare time.
+	// A silent submission may have crashed. While another draft may fit in the bound, it keeps half of the spare time.
 	// Without an overload, a long responseTime may have been a pause that does not recur.
 	remaining := sealer.computeLastSealTime().Add(sealer.getGracePeriod() / 2).Sub(start)
 	if _, deadline := sealer.Timer.GetWindow(); sealer.isDue() && isOverloaded {
@@ -80,26 +81,28 @@ func (batch *batch) computeOverloadExpiry() time.Time {
 	return start.Add(timeout)
 }
 
-// listWaitingResponseTimes covers the members that have signed the draft, and those that are ready for the next.
+// listWaitingResponseTimes covers the submissions that have signed the draft, and those that are ready for the next.
 func (batch *batch) listWaitingResponseTimes() (responseTimes []time.Duration) {
-	for position, member := range batch.members {
+	for position, submission := range batch.submissions {
 		if batch.countersignatures[position] != nil {
-			responseTimes = append(responseTimes, member.responseTime)
+			responseTimes = append(responseTimes, submission.responseTime)
 		}
 	}
-	for _, member := range batch.sealer.members.admitted {
-		if member.hospital == batch.hospital && (member.state == memberReady || member.state == memberDeferred) {
-			responseTimes = append(responseTimes, member.responseTime)
+	for _, submission := range batch.sealer.submissions.admitted {
+		if submission.hospital == batch.hospital &&
+			(submission.state == submissionReady || submission.state == submissionDeferred) {
+			responseTimes = append(responseTimes, submission.responseTime)
 		}
 	}
 	return responseTimes
 }
 
-// isDelayedByFailedMembers reports whether the batch has members without a failure in this phase, and all have signed.
-func (batch *batch) isDelayedByFailedMembers() bool {
+// isDelayedByFailedSubmissions reports whether the batch has submissions without a failure in this phase, and all have
+// signed.
+func (batch *batch) isDelayedByFailedSubmissions() bool {
 	isAnyWaiting := false
-	for position, member := range batch.members {
-		if batch.sealer.members.failureCounts[member.workstation] == 0 {
+	for position, submission := range batch.submissions {
+		if batch.sealer.submissions.failureCounts[submission.workstation] == 0 {
 			if batch.countersignatures[position] == nil {
 				return false
 			}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// updateBlockage refuses the members of sealed if, for responseTimeout, a quorum is connected but too few of it may
+// updateBlockage refuses the submissions of sealed if, for responseTimeout, a quorum is connected but too few of it may
 // still acknowledge. The delivery goes on, so it is credited after all if the absent validators return first.
 func (deliverer *deliverer) updateBlockage(sealed *bundle) {
 	outgoing := sealed.delivery
@@ -26,7 +26,7 @@ func (deliverer *deliverer) updateBlockage(sealed *bundle) {
 		if index := slices.IndexFunc(outgoing.recipients, isTemporary); index >= 0 {
 			response.Refusal.Reason += ": " + outgoing.recipients[index].refusal
 		}
-		deliverer.members.dropMembers(sealed, response)
+		deliverer.submissions.dropSubmissions(sealed, response)
 	}
 }
 
@@ -52,11 +52,11 @@ func (deliverer *deliverer) countPossibleSigners(outgoing *delivery) int {
 	return count
 }
 
-// IsRejected reports whether too few validators accept a delivery of the own hospital, whose members then need another
-// gateway.
+// IsRejected reports whether too few validators accept a delivery of the own hospital, whose submissions then need
+// another gateway.
 func (gateway *Gateway) IsRejected() bool {
 	return slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
 		return !gateway.isRemote(sealed.hospital) && sealed.isDelivered() && !sealed.delivery.belowQuorumAt.IsZero() &&
-			gateway.hasPendingMember(sealed)
+			gateway.hasPendingSubmission(sealed)
 	})
 }

@@ -10,9 +10,9 @@ import (
 type bundle struct {
 	state    bundleState
 	hospital identity.HospitalIndex
-	// members is sorted by workstation and keeps those that are dropped. It is nil from bundleFinalized on.
-	members []*Member
-	content content
+	// submissions is sorted by workstation and keeps those that are dropped. It is nil from bundleFinalized on.
+	submissions []*Submission
+	content     content
 	// parent is the batch that this one extends, or nil. A validator acknowledges a child only if it holds the parent.
 	parent *bundle
 	// draftDisperser, if not nil, has started to send the shards before bundleDelivering.
@@ -29,7 +29,7 @@ type content interface {
 	updatePreparation()
 	// updateCertificate is called with a quorum of acknowledgements until it has submitted a certificate.
 	updateCertificate(acknowledgements []protocol.Acknowledgement)
-	// updateAccepted is called from the ledger's acceptance until it reports that no more members can be finalized.
+	// updateAccepted is called from the ledger's acceptance until it reports that no more submissions can be finalized.
 	updateAccepted() (isComplete bool)
 }
 
@@ -37,13 +37,13 @@ func (sealed *bundle) isDelivered() bool {
 	return sealed.state == bundleDelivering || sealed.state == bundleBlocked || sealed.state == bundleFinalized
 }
 
-// releaseMembers makes the members of sealed that are not dropped ready again.
-func (sealed *bundle) releaseMembers() {
-	for _, member := range sealed.members {
-		if member.state == memberSealed {
-			member.setState(memberReady)
-			member.bundle = nil
+// releaseSubmissions makes the submissions of sealed that are not dropped ready again.
+func (sealed *bundle) releaseSubmissions() {
+	for _, submission := range sealed.submissions {
+		if submission.state == submissionSealed {
+			submission.setState(submissionReady)
+			submission.bundle = nil
 		}
 	}
-	sealed.members = nil
+	sealed.submissions = nil
 }

@@ -18,7 +18,7 @@ type bundleList struct {
 	normReports    normReports
 }
 
-// endBundle discards sealed. Its remaining members wait to be sealed again.
+// endBundle discards sealed. Its remaining submissions wait to be sealed again.
 func (list *bundleList) endBundle(sealed *bundle) {
 	if sealed.draftDisperser != nil && !sealed.isDelivered() {
 		sealed.draftDisperser.Cancel()
@@ -27,7 +27,7 @@ func (list *bundleList) endBundle(sealed *bundle) {
 	list.recordRemoteFailure(sealed)
 	sealed.setState(bundleEnded)
 	sealed.parent = nil
-	sealed.releaseMembers()
+	sealed.releaseSubmissions()
 	list.live = slices.DeleteFunc(list.live, func(other *bundle) bool { return other == sealed })
 	list.RequestUpdate(0)
 }

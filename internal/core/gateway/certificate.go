@@ -11,9 +11,9 @@ import (
 // certifier turns acknowledgements into certificates, within the ledger quota.
 type certifier struct {
 	*environment
-	members *memberList
-	bundles *bundleList
-	slots   *slotCounter
+	submissions *submissionList
+	bundles     *bundleList
+	slots       *slotCounter
 	// The next fields are what the gateway has spent of that quota.
 	certificateCounts map[Account]int
 	remoteBytes       int
@@ -46,10 +46,10 @@ func (certifier *certifier) certifyBundle(sealed *bundle) {
 	}
 }
 
-// abandonBundle refuses the members of sealed, and all later ones of its limit.
+// abandonBundle refuses the submissions of sealed, and all later ones of its limit.
 func (certifier *certifier) abandonBundle(sealed *bundle, refusal *protocol.Response) {
 	certifier.slots.isExhausted[certifier.getAccount(sealed.hospital)] = true
-	certifier.members.dropMembers(sealed, refusal)
+	certifier.submissions.dropSubmissions(sealed, refusal)
 	certifier.bundles.endBundle(sealed)
 }
 

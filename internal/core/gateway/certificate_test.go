@@ -23,7 +23,7 @@ func TestCertificatesOfOneAccountCannotSpendTheLedgerQuota(t *testing.T) {
 	shared := &environment{Config: Config{Ledger: ledger, Round: &round.Context{}}}
 	shared.RequestUpdate = func(time.Duration) {}
 	submitter := &certifier{
-		environment: shared, members: &memberList{}, bundles: &bundleList{environment: shared},
+		environment: shared, submissions: &submissionList{}, bundles: &bundleList{environment: shared},
 		slots: &slotCounter{isExhausted: map[Account]bool{}}, certificateCounts: map[Account]int{},
 	}
 	for range mempool.QuotaPayloadCount {

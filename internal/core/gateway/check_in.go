@@ -23,26 +23,26 @@ type checkInRequest struct {
 // the queue of a busy process, and a remote one at its own gateway, which has failed since.
 func (gateway *Gateway) addCheckIn(connection *Connection, request *checkInRequest) {
 	workstation := request.signed.Workstation
-	if original := gateway.members.findEqualCheckIn(request); original != nil {
-		connection.attachMember(original)
+	if original := gateway.submissions.findEqualCheckIn(request); original != nil {
+		connection.attachSubmission(original)
 		return
 	}
-	if gateway.members.isSuperseded(request.signed) {
+	if gateway.submissions.isSuperseded(request.signed) {
 		connection.respond(refuseAsReplaced(workstation))
 		return
 	}
-	member := gateway.admit(connection, workstation, memberVerifying, false)
-	if member == nil {
+	submission := gateway.admit(connection, workstation, submissionVerifying, false)
+	if submission == nil {
 		return
 	}
-	member.checkIn = request
+	submission.checkIn = request
 	gateway.runWork(func() func() {
-		err := request.verify(gateway.Round, gateway.Index, member.hospital)
+		err := request.verify(gateway.Round, gateway.Index, submission.hospital)
 		return func() {
 			if err != nil {
-				gateway.members.dropMember(member, protocol.Refuse(protocol.RefusalInvalid, "%v", err))
-			} else if member.state == memberVerifying {
-				gateway.members.selectCheckIn(member)
+				gateway.submissions.dropSubmission(submission, protocol.Refuse(protocol.RefusalInvalid, "%v", err))
+			} else if submission.state == submissionVerifying {
+				gateway.submissions.selectCheckIn(submission)
 			}
 		}
 	})

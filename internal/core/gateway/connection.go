@@ -15,8 +15,8 @@ func RefuseAfterResult(result *auditlog.RoundResult) *protocol.Response {
 
 // Connection holds the check-in or the update that one connection of a workstation has at a Gateway.
 type Connection struct {
-	gateway *Gateway
-	member  *Member
+	gateway    *Gateway
+	submission *Submission
 	// reply answers the pending request. It is nil while there is none.
 	reply func(*protocol.Response)
 }
@@ -37,24 +37,24 @@ func (connection *Connection) Forward(
 	case operation == protocol.BeginUpload:
 		gateway.recordNormLevels(workstation, request.NormLevels)
 		// The connection gets ReceiptWithin once the workstation may send its update to GetUpload.
-		gateway.admit(connection, workstation, memberQueued, request.IsRepeated)
-	case connection.member == nil:
+		gateway.admit(connection, workstation, submissionQueued, request.IsRepeated)
+	case connection.submission == nil:
 		connection.respond(refuseAsUnavailable("this connection has no upload in progress for round %d", request.Round))
-	case connection.member.state == memberDropped:
-		connection.respond(connection.member.refusal)
+	case connection.submission.state == submissionDropped:
+		connection.respond(connection.submission.refusal)
 	case operation == protocol.FinishUpload:
 		gateway.finishUpload(connection)
 	case request.Digest == nil || request.Countersignature == nil:
 		connection.respond(
 			protocol.Refuse(protocol.RefusalInvalid, "the request lacks the challenge or the countersignature"))
 	default:
-		gateway.recordCountersignature(connection.member, request)
+		gateway.recordCountersignature(connection.submission, request)
 	}
 }
 
-func (connection *Connection) attachMember(member *Member) {
-	connection.member = member
-	member.connections = append(member.connections, connection)
+func (connection *Connection) attachSubmission(submission *Submission) {
+	connection.submission = submission
+	submission.connections = append(submission.connections, connection)
 }
 
 func (connection *Connection) respond(response *protocol.Response) {
@@ -66,17 +66,18 @@ func (connection *Connection) respond(response *protocol.Response) {
 
 // GetUpload returns the receiver of the masked update while the gateway expects it, and otherwise nil.
 func (connection *Connection) GetUpload() *Upload {
-	member := connection.member
-	// The member stays in memberUploading after its body if the owner answers FinishUpload, as for another round.
-	if member == nil || member.state != memberUploading || member.upload.hasReader.Load() {
+	submission := connection.submission
+	// The submission stays in submissionUploading after its body if the owner answers FinishUpload, as for another
+	// round.
+	if submission == nil || submission.state != submissionUploading || submission.upload.hasReader.Load() {
 		return nil
 	}
-	return member.upload
+	return submission.upload
 }
 
 // Close withdraws whatever the gateway has not yet delivered.
 func (connection *Connection) Close() {
-	if connection.member != nil {
+	if connection.submission != nil {
 		connection.gateway.withdrawConnection(connection)
 	}
 	*connection = Connection{}

@@ -8,7 +8,7 @@ import (
 
 // These are all of the gateway's tuning constants. They are local policy: no other process depends on their values.
 const (
-	// responseTimeout is how long a member may leave a commitment unanswered, and validators may refuse a delivery.
+	// responseTimeout is how long a submission may leave a commitment unanswered, and validators may refuse a delivery.
 	responseTimeout = 3 * time.Second
 	// fingerprintTimePerElement extends that for a countersignature. It is ten times what the portable kernel takes.
 	fingerprintTimePerElement = 30 * time.Nanosecond

@@ -60,13 +60,13 @@ func (outgoing *delivery) isAcknowledgedByAll() bool {
 // deliverer takes each bundle from its first part to the ledger's verdict.
 type deliverer struct {
 	*environment
-	members   *memberList
-	bundles   *bundleList
-	slots     *slotCounter
-	certifier *certifier
+	submissions *submissionList
+	bundles     *bundleList
+	slots       *slotCounter
+	certifier   *certifier
 }
 
-// startDraftDelivery sends the shards of sealed while its members countersign. A validator keeps one draft of this
+// startDraftDelivery sends the shards of sealed while its submissions countersign. A validator keeps one draft of this
 // gateway, so only the own chain has them. Faulty workstations can make the link carry at most one in vain.
 func (deliverer *deliverer) startDraftDelivery(sealed *bundle, encoded *draft) {
 	if deliverer.bundles.hasWastedDraft || deliverer.isRemote(sealed.hospital) ||
@@ -216,14 +216,14 @@ func (deliverer *deliverer) finalizeBundle(sealed *bundle) {
 	sealed.parent = nil
 	sealed.delivery.finalizedAt = deliverer.Host.Now()
 	quorum := deliverer.Round.Committee.GetQuorum()
-	for _, member := range sealed.members {
-		// Only a group can be accepted without one of its members.
-		if !deliverer.isFinalized(member) {
+	for _, submission := range sealed.submissions {
+		// Only a group can be accepted without one of its submissions.
+		if !deliverer.isFinalized(submission) {
 			refusal := refuseAsUnavailable("fewer than %d validators accepted the shares", quorum)
-			deliverer.members.blameMember(sealed, member, refusal)
+			deliverer.submissions.rejectSubmission(sealed, submission, refusal)
 		}
 	}
-	sealed.releaseMembers()
+	sealed.releaseSubmissions()
 }
 
 // mayBeExtended reports whether sealed is a batch whose sum and shards a later one may need.

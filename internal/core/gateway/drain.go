@@ -9,9 +9,10 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// The validators keep a due phase open until the gateway is drained: it has no live member and no unfinalized bundle.
-// A member is live until it has made no progress for the grace period. Only its own gateway can judge that, because a
-// gateway sends nothing while it receives and sums (journal/drained-gateways.md).
+// The validators keep a due phase open until the gateway is drained: it has no live submission and no unfinalized
+// bundle.
+// A submission is live until it has made no progress for the grace period. Only its own gateway can judge that, because
+// a gateway sends nothing while it receives and sums (journal/drained-gateways.md).
 
 const (
 	// progressStepCount divides an update into the steps that count as progress.
@@ -25,17 +26,17 @@ func (gateway *Gateway) IsBusy() bool {
 	if gateway.Timer.AwaitsRepeatedUploads() && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
 		return true
 	}
-	return slices.ContainsFunc(gateway.members.admitted, gateway.members.isLive) ||
+	return slices.ContainsFunc(gateway.submissions.admitted, gateway.submissions.isLive) ||
 		slices.ContainsFunc(gateway.bundles.live, func(sealed *bundle) bool {
 			return sealed.state != bundleBlocked && sealed.state != bundleCountersigning &&
-				gateway.hasPendingMember(sealed)
+				gateway.hasPendingSubmission(sealed)
 		})
 }
 
-func (list *memberList) isLive(member *Member) bool {
+func (list *submissionList) isLive(submission *Submission) bool {
 	timeout := list.getGracePeriod()
 	switch {
-	case member.askedAt.IsZero():
+	case submission.askedAt.IsZero():
 	case list.maxResponseTime == 0:
 		// Without any answer, the gateway cannot tell an overload from a hang, and no colleague needs another batch.
 		timeout += list.Round.GetEvidenceTime() + membership.MinBatchTime
@@ -44,45 +45,46 @@ func (list *memberList) isLive(member *Member) bool {
 	default:
 		timeout += list.Round.GetEvidenceTime()
 	}
-	return member.idleTime < timeout
+	return submission.idleTime < timeout
 }
 
-// updateIdleTimes measures for how long the gateway has waited for each member.
-func (list *memberList) updateIdleTimes() {
+// updateIdleTimes measures for how long the gateway has waited for each submission.
+func (list *submissionList) updateIdleTimes() {
 	elapsed := list.measureUnpausedTime()
 	uploadCounts := map[identity.HospitalIndex]int64{}
-	for _, member := range list.admitted {
-		if member.state == memberUploading {
-			uploadCounts[member.home]++
+	for _, submission := range list.admitted {
+		if submission.state == submissionUploading {
+			uploadCounts[submission.home]++
 		}
 	}
-	for _, member := range list.admitted {
-		isIdle := !member.askedAt.IsZero()
-		if member.state == memberUploading {
+	for _, submission := range list.admitted {
+		isIdle := !submission.askedAt.IsZero()
+		if submission.state == submissionUploading {
 			// The uploads of a hospital share its link, so each needs only its part of a step.
-			hasProgressed := member.upload.recordProgress(list.computeStepBytes(member) / uploadCounts[member.home])
+			stepBytes := list.computeStepBytes(submission) / uploadCounts[submission.home]
+			hasProgressed := submission.upload.recordProgress(stepBytes)
 			isIdle = !hasProgressed
 		}
-		// The time before the first update at which a member is idle may precede its last progress.
-		if isIdle && member.wasIdle {
-			member.idleTime += elapsed
+		// The time before the first update at which a submission is idle may precede its last progress.
+		if isIdle && submission.wasIdle {
+			submission.idleTime += elapsed
 		} else {
-			member.idleTime = 0
+			submission.idleTime = 0
 		}
-		member.wasIdle = isIdle
+		submission.wasIdle = isIdle
 	}
 }
 
 // computeStepBytes returns a part of the update, or a flow's part of the slower approved link in the grace period.
-func (list *memberList) computeStepBytes(member *Member) int64 {
+func (list *submissionList) computeStepBytes(submission *Submission) int64 {
 	hospitals := list.Round.Membership.Hospitals
-	rate := min(hospitals[member.home].GetLinkBytesPerSecond(), hospitals[list.Hospital].GetLinkBytesPerSecond())
+	rate := min(hospitals[submission.home].GetLinkBytesPerSecond(), hospitals[list.Hospital].GetLinkBytesPerSecond())
 	linkBytes := rate * list.getGracePeriod().Milliseconds() / 1000
-	return min(int64(member.upload.GetSizeBytes())/progressStepCount, linkBytes/linkFlowCount)
+	return min(int64(submission.upload.GetSizeBytes())/progressStepCount, linkBytes/linkFlowCount)
 }
 
 // measureUnpausedTime returns the time since its last call, without the validators' pauses after the deadline.
-func (list *memberList) measureUnpausedTime() time.Duration {
+func (list *submissionList) measureUnpausedTime() time.Duration {
 	now := list.Host.Now()
 	elapsed := now.Sub(list.measuredAt)
 	list.measuredAt = now
@@ -106,7 +108,7 @@ func (upload *Upload) recordProgress(stepBytes int64) (hasProgressed bool) {
 
 // findLateUploadRefusal returns nil if the gateway takes an upload of workstation at this time. isRepeated is that of
 // protocol.Request, which the gateway cannot verify, so it honors it once.
-func (list *memberList) findLateUploadRefusal(workstation uint32, isRepeated bool) *protocol.Response {
+func (list *submissionList) findLateUploadRefusal(workstation uint32, isRepeated bool) *protocol.Response {
 	switch {
 	case !list.isUploadLate():
 		return nil
@@ -120,7 +122,7 @@ func (list *memberList) findLateUploadRefusal(workstation uint32, isRepeated boo
 }
 
 // computeLastSealTime returns when the last batch must be sealed to be delivered within the gateway's bound, also if
-// faulty members force further drafts.
+// faulty submissions force further drafts.
 func (environment *environment) computeLastSealTime() time.Time {
 	_, start := environment.Timer.GetWindow()
 	if environment.isDue() {
@@ -151,9 +153,10 @@ func (environment *environment) isLinkSlow() bool {
 // computeDueSealTime returns when to seal the ready updates of hospital in a due phase. The zero time means at once.
 func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule sealingRule, waiting backlog) time.Time {
 	dueAt, lastSealTime := sealer.Timer.GetDueTime(), sealer.computeLastSealTime()
-	isAnyIncomplete := slices.ContainsFunc(sealer.members.admitted, func(member *Member) bool {
-		return member.hospital == hospital && (member.state == memberQueued || member.state == memberUploading) &&
-			sealer.members.isLive(member) && !sealer.members.hasSelectedMember(member.workstation)
+	isAnyIncomplete := slices.ContainsFunc(sealer.submissions.admitted, func(submission *Submission) bool {
+		return submission.hospital == hospital &&
+			(submission.state == submissionQueued || submission.state == submissionUploading) &&
+			sealer.submissions.isLive(submission) && !sealer.submissions.hasSelectedSubmission(submission.workstation)
 	})
 	wasReady := !waiting.oldestReadyAt.After(dueAt)
 	mayRepeat := waiting.missingCount > 0 &&

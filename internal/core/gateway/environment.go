@@ -60,8 +60,8 @@ func (environment *environment) getAccount(hospital identity.HospitalIndex) Acco
 	}
 }
 
-func (environment *environment) isFinalized(member *Member) bool {
-	return environment.Progress.HasCompleted(environment.Phase, member.workstation)
+func (environment *environment) isFinalized(submission *Submission) bool {
+	return environment.Progress.HasCompleted(environment.Phase, submission.workstation)
 }
 
 func (environment *environment) refuseAsLate() *protocol.Response {
@@ -79,7 +79,9 @@ func (environment *environment) refuseAsBlocked() *protocol.Response {
 		environment.Round.Committee.GetQuorum())
 }
 
-// hasPendingMember is false once the members of sealed are finalized, through this gateway or another.
-func (environment *environment) hasPendingMember(sealed *bundle) bool {
-	return slices.ContainsFunc(sealed.members, func(member *Member) bool { return !environment.isFinalized(member) })
+// hasPendingSubmission is false once the submissions of sealed are finalized, through this gateway or another.
+func (environment *environment) hasPendingSubmission(sealed *bundle) bool {
+	return slices.ContainsFunc(sealed.submissions, func(submission *Submission) bool {
+		return !environment.isFinalized(submission)
+	})
 }

@@ -1,10 +1,10 @@
 // Package gateway serves workstations. It collects their check-ins into groups and sums their masked updates into
 // batches, delivers each validator's part, and submits the availability certificate.
 //
-// Groups and batches are bundles of members. Their states (states.go), admission, sealing, delivery and certification
-// are shared. check_in.go and group.go hold what is particular to check-ins, and upload*.go and batch*.go what is
-// particular to updates. drain.go decides when a due phase is done. config.go lists what the package needs from its
-// process.
+// Groups and batches are bundles of submissions. Their states (states.go), admission, sealing, delivery and
+// certification are shared. check_in.go and group.go hold what is particular to check-ins, and upload*.go and batch*.go
+// what is particular to updates. drain.go decides when a due phase is done. config.go lists what the package needs from
+// its process.
 //
 // Nothing here is trusted or stored: after a crash, workstations send their requests again.
 package gateway
@@ -23,12 +23,12 @@ import (
 type Gateway struct {
 	*environment
 	// Each part uses only those above it.
-	members   *memberList
-	bundles   *bundleList
-	slots     *slotCounter
-	storage   *uploadStorage
-	deliverer *deliverer
-	sealer    *sealer
+	submissions *submissionList
+	bundles     *bundleList
+	slots       *slotCounter
+	storage     *uploadStorage
+	deliverer   *deliverer
+	sealer      *sealer
 	// fetcher gets the shards of the heads that were made before a restart.
 	fetcher *repair.Fetcher
 }
@@ -36,8 +36,8 @@ type Gateway struct {
 // New returns the gateway of config.Phase.
 func New(config Config) *Gateway {
 	shared := &environment{Config: config, bounds: config.Round.GetDrainBounds()}
-	members := &memberList{
-		environment: shared, byWorkstation: map[uint32][]*Member{}, failureCounts: map[uint32]int{},
+	submissions := &submissionList{
+		environment: shared, byWorkstation: map[uint32][]*Submission{}, failureCounts: map[uint32]int{},
 		hasLateUpload: map[uint32]bool{},
 		histories:     map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
@@ -47,16 +47,18 @@ func New(config Config) *Gateway {
 		earlierSlotCounts: map[Account]int{}, isExhausted: map[Account]bool{},
 	}
 	storage := &uploadStorage{
-		environment: shared, members: members, bundles: bundles,
+		environment: shared, submissions: submissions, bundles: bundles,
 		openSums: map[identity.HospitalIndex]*runningSum{}, hasJoinedSum: map[uint32]bool{},
 	}
 	certifier := &certifier{
-		environment: shared, members: members, bundles: bundles, slots: slots,
+		environment: shared, submissions: submissions, bundles: bundles, slots: slots,
 		certificateCounts: map[Account]int{},
 	}
-	deliverer := &deliverer{environment: shared, members: members, bundles: bundles, slots: slots, certifier: certifier}
+	deliverer := &deliverer{
+		environment: shared, submissions: submissions, bundles: bundles, slots: slots, certifier: certifier,
+	}
 	sealer := &sealer{
-		environment: shared, members: members, bundles: bundles, slots: slots, storage: storage,
+		environment: shared, submissions: submissions, bundles: bundles, slots: slots, storage: storage,
 		certifier: certifier, deliverer: deliverer,
 		createdAt: config.Host.Now(), newContent: newGroup, maxBundleSize: protocol.MaxGroupSize,
 	}
@@ -65,7 +67,7 @@ func New(config Config) *Gateway {
 		sealer.maxBundleSize = membership.MaxBatchSize
 	}
 	gateway := &Gateway{
-		environment: shared, members: members, bundles: bundles, slots: slots, storage: storage,
+		environment: shared, submissions: submissions, bundles: bundles, slots: slots, storage: storage,
 		deliverer: deliverer, sealer: sealer,
 	}
 	gateway.fetcher = gateway.newFetcher()
@@ -76,8 +78,8 @@ func New(config Config) *Gateway {
 func (gateway *Gateway) Close() {
 	refusal := protocol.Refuse(protocol.RefusalLate, "the %s phase of round %d has ended",
 		gateway.Phase, gateway.Round.Domain.Round)
-	for _, member := range gateway.members.admitted {
-		member.markDropped(refusal)
+	for _, submission := range gateway.submissions.admitted {
+		submission.markDropped(refusal)
 	}
 	for _, sealed := range gateway.bundles.live {
 		if sealed.isDelivered() {
@@ -86,21 +88,21 @@ func (gateway *Gateway) Close() {
 		}
 	}
 	gateway.storage.releaseAll()
-	gateway.members.admitted = nil
+	gateway.submissions.admitted = nil
 	gateway.bundles.live = nil
 	gateway.isClosed = true
 }
 
 // Update advances all work after a change of the ledger's state or of the time.
 func (gateway *Gateway) Update() {
-	for _, member := range slices.Clone(gateway.members.admitted) {
+	for _, submission := range slices.Clone(gateway.submissions.admitted) {
 		switch {
-		case gateway.isFinalized(member):
-			member.connections = nil // The owner answers from the ledger's state.
-			gateway.members.dropMember(member,
-				refuseAsUnavailable("workstation %d is already finalized", member.workstation))
-		case member.state != memberSealed && gateway.slots.isExcluded(member):
-			gateway.members.dropMember(member, gateway.refuseAsExhausted())
+		case gateway.isFinalized(submission):
+			submission.connections = nil // The owner answers from the ledger's state.
+			gateway.submissions.dropSubmission(submission,
+				refuseAsUnavailable("workstation %d is already finalized", submission.workstation))
+		case submission.state != submissionSealed && gateway.slots.isExcluded(submission):
+			gateway.submissions.dropSubmission(submission, gateway.refuseAsExhausted())
 		}
 	}
 	if gateway.Phase == protocol.PhaseSubmit {
@@ -113,10 +115,10 @@ func (gateway *Gateway) Update() {
 			sealed.content.updatePreparation()
 		}
 	}
-	gateway.members.resumeMembers()
-	gateway.members.selectDeferredUpdates()
+	gateway.submissions.resumeSubmissions()
+	gateway.submissions.selectDeferredUpdates()
 	gateway.storage.releaseUnusedStorage()
 	gateway.startQueuedUploads()
-	gateway.members.updateIdleTimes()
-	gateway.sealer.sealReadyMembers()
+	gateway.submissions.updateIdleTimes()
+	gateway.sealer.sealReadySubmissions()
 }

@@ -30,9 +30,9 @@ func (group *group) startPreparation() {
 	sealer := group.sealer
 	header := protocol.CheckInGroup{Gateway: sealer.Index, Hospital: group.hospital}
 	var requests []*checkInRequest
-	for _, member := range group.members {
-		header.CheckIns = append(header.CheckIns, *member.checkIn.signed)
-		requests = append(requests, member.checkIn)
+	for _, submission := range group.submissions {
+		header.CheckIns = append(header.CheckIns, *submission.checkIn.signed)
+		requests = append(requests, submission.checkIn)
 	}
 	hintBytesPerCheckIn := len(sealer.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)
 	// Without hints a check-in costs each validator twice the time (journal/share-escrow.md), but below 200 Mbit/s they
@@ -127,15 +127,15 @@ func (group *group) updateAccepted() (isComplete bool) {
 	return acceptedCount+undecidedCount == 0
 }
 
-// countOpenCheckIns returns how many of the members that are not finalized a quorum of acknowledgements accepts, and
-// how many the missing acknowledgements may still decide.
+// countOpenCheckIns returns how many of the submissions that are not finalized a quorum of acknowledgements accepts,
+// and how many the missing acknowledgements may still decide.
 func (group *group) countOpenCheckIns(acknowledgements []protocol.Acknowledgement) (acceptedCount, undecidedCount int) {
 	quorum := group.sealer.Round.Committee.GetQuorum()
 	missingCount := len(group.delivery.recipients) - len(acknowledgements)
-	for position, member := range group.members {
+	for position, submission := range group.submissions {
 		count := protocol.CountAcceptances(acknowledgements, position)
 		switch {
-		case group.sealer.isFinalized(member):
+		case group.sealer.isFinalized(submission):
 		case count >= quorum:
 			acceptedCount++
 		case count+missingCount >= quorum:

@@ -8,7 +8,8 @@ import (
 )
 
 // normReports holds the levels that the workstations of the gateway's own hospital have sent in this round. Each of
-// their batches states the median of all so far, which shows less of one workstation than that of its members would.
+// their batches states the median of all so far, which shows less of one workstation than that of its submissions
+// would.
 type normReports map[uint32]model.NormReport
 
 // recordNormLevels ignores other hospitals' workstations, or those of a faulty hospital could outweigh the own ones.

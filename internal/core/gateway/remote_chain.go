@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/layerproof"
 )
 
-// The workstations of all remote hospitals share one chain, whose slots are rationed like those of the own hospital.
+// The workstations of all remote hospitals share one chain, which has a slot quota like that of the own hospital.
 // So no pattern of arrivals exhausts it before the deadline. This file keeps faulty hospitals from invalidating the
 // others' batches without limit, and splits the batches of a round with two mask layers (journal/remote-chain.md).
 
@@ -45,32 +45,33 @@ func (list *bundleList) recordRemoteFailure(sealed *bundle) {
 	if sealed.isDelivered() {
 		failures.deliveredCount++
 	}
-	for _, member := range sealed.members {
-		switch isCreditedElsewhere := list.isFinalized(member); {
+	for _, submission := range sealed.submissions {
+		switch isCreditedElsewhere := list.isFinalized(submission); {
 		case isCreditedElsewhere && sealed.isDelivered():
-			failures.suspicions[member.home] = suspicionDelivery
-		case isCreditedElsewhere || member.state != memberSealed:
-			failures.suspicions[member.home] = max(suspicionDraft, failures.suspicions[member.home])
+			failures.suspicions[submission.home] = suspicionDelivery
+		case isCreditedElsewhere || submission.state != submissionSealed:
+			failures.suspicions[submission.home] = max(suspicionDraft, failures.suspicions[submission.home])
 		}
 	}
 }
 
-// isExcluded reports whether the hospital of member has had a remote batch rejected, and the deliveries that are left
-// are needed for one rejection by each other faulty hospital.
-func (slots *slotCounter) isExcluded(member *Member) bool {
+// isExcluded reports whether the hospital of submission has had a remote batch rejected, and the deliveries that are
+// left are needed for one rejection by each other faulty hospital.
+func (slots *slotCounter) isExcluded(submission *Submission) bool {
 	failures := &slots.bundles.remote
-	if failures.suspicions[member.home] != suspicionDelivery {
+	if failures.suspicions[submission.home] != suspicionDelivery {
 		return false
 	}
-	spareCount := slots.getAccount(member.hospital).CountSpareDeliveries(slots.Round) - failures.deliveredCount
+	spareCount := slots.getAccount(submission.hospital).CountSpareDeliveries(slots.Round) - failures.deliveredCount
 	return spareCount < slots.Round.Committee.GetThreshold()
 }
 
-// selectRemoteMembers returns those of ready, which is not empty, that the next remote batch takes.
-func (sealer *sealer) selectRemoteMembers(ready []*Member) []*Member {
+// selectRemoteSubmissions returns those of ready, which is not empty, that the next remote batch takes.
+func (sealer *sealer) selectRemoteSubmissions(ready []*Submission) []*Submission {
 	failures := &sealer.bundles.remote
-	isSuspect := func(member *Member) bool { return failures.suspicions[member.home] != suspicionNone }
-	// An honest hospital can be a suspect too, so its members are left out only while another slot remains for them.
+	isSuspect := func(submission *Submission) bool { return failures.suspicions[submission.home] != suspicionNone }
+	// An honest hospital can be a suspect too, so its submissions are left out only while another slot remains for
+	// them.
 	if failures.consecutiveCount >= maxFailureCount && sealer.slots.countFreeSlots(identity.RemoteHospitals) > 1 {
 		if others := slices.DeleteFunc(slices.Clone(ready), isSuspect); len(others) > 0 {
 			ready = others
@@ -79,13 +80,13 @@ func (sealer *sealer) selectRemoteMembers(ready []*Member) []*Member {
 	if !sealer.Roster.HasTwoLayers() {
 		return ready
 	}
-	var selected []*Member
+	var selected []*Submission
 	var totalBudget uint64
-	for _, member := range ready {
-		position, _ := sealer.Roster.FindPosition(member.workstation)
+	for _, submission := range ready {
+		position, _ := sealer.Roster.FindPosition(submission.workstation)
 		if budget := sealer.Roster.GetMemberBudget(position); totalBudget+budget <= layerproof.MaxBatchBudget {
 			totalBudget += budget
-			selected = append(selected, member)
+			selected = append(selected, submission)
 		}
 	}
 	return selected
@@ -102,17 +103,17 @@ func (sealer *sealer) countReservedRemoteSlots() int {
 	}
 	estimate := &sealer.remoteBatches
 	if missingCount := sealer.countMissing(identity.RemoteHospitals); missingCount != estimate.missingCount {
-		*estimate = remoteBatchEstimate{missingCount, sealer.countBatchesOfMissingMembers()}
+		*estimate = remoteBatchEstimate{missingCount, sealer.countBatchesOfMissingSubmissions()}
 	}
 	return estimate.batchCount
 }
 
-func (sealer *sealer) countBatchesOfMissingMembers() int {
+func (sealer *sealer) countBatchesOfMissingSubmissions() int {
 	batchCount := 1
 	var totalBudget uint64
-	for position, member := range sealer.Roster.Members {
-		if !sealer.mayFailOver(member.Hospital) ||
-			sealer.Progress.HasCompleted(protocol.PhaseSubmit, member.Workstation) {
+	for position, submission := range sealer.Roster.Members {
+		if !sealer.mayFailOver(submission.Hospital) ||
+			sealer.Progress.HasCompleted(protocol.PhaseSubmit, submission.Workstation) {
 			continue
 		}
 		budget := sealer.Roster.GetMemberBudget(position)
@@ -143,14 +144,15 @@ func (environment *environment) countMissing(hospital identity.HospitalIndex) (m
 	return missingCount
 }
 
-// countMissingOfOtherHomes counts the missing workstations of the remote hospitals that have no member at the gateway.
-func (list *memberList) countMissingOfOtherHomes() int {
+// countMissingOfOtherHomes counts the missing workstations of the remote hospitals that have no submission at the
+// gateway.
+func (list *submissionList) countMissingOfOtherHomes() int {
 	missingCount := list.countMissing(identity.RemoteHospitals)
 	isCounted := map[identity.HospitalIndex]bool{list.Hospital: true}
-	for _, member := range list.admitted {
-		if !isCounted[member.home] {
-			isCounted[member.home] = true
-			missingCount -= list.Progress.CountMissing(member.home)
+	for _, submission := range list.admitted {
+		if !isCounted[submission.home] {
+			isCounted[submission.home] = true
+			missingCount -= list.Progress.CountMissing(submission.home)
 		}
 	}
 	return missingCount

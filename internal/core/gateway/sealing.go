@@ -9,15 +9,15 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// sealer forms bundles of ready members. A bundle's content prepares its delivery through it.
+// sealer forms bundles of ready submissions. A bundle's content prepares its delivery through it.
 type sealer struct {
 	*environment
-	members   *memberList
-	bundles   *bundleList
-	slots     *slotCounter
-	storage   *uploadStorage
-	certifier *certifier
-	deliverer *deliverer
+	submissions *submissionList
+	bundles     *bundleList
+	slots       *slotCounter
+	storage     *uploadStorage
+	certifier   *certifier
+	deliverer   *deliverer
 
 	createdAt time.Time
 	// newContent and maxBundleSize depend on the phase.
@@ -28,24 +28,24 @@ type sealer struct {
 	remoteBatches remoteBatchEstimate
 }
 
-func (sealer *sealer) sealReadyMembers() {
-	for _, hospital := range sealer.members.listWaitingHospitals() {
+func (sealer *sealer) sealReadySubmissions() {
+	for _, hospital := range sealer.submissions.listWaitingHospitals() {
 		for sealer.sealOneBundle(hospital) {
 		}
 	}
 }
 
-// sealOneBundle seals ready members of hospital if the sealing rule says so, and reports whether it did.
+// sealOneBundle seals ready submissions of hospital if the sealing rule says so, and reports whether it did.
 func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
-	ready, waiting := sealer.members.describeBacklog(hospital)
+	ready, waiting := sealer.submissions.describeBacklog(hospital)
 	if len(ready) == 0 || sealer.bundles.isParentUnknown(hospital) {
 		return false
 	}
 	if sealer.slots.countFreeSlots(hospital) <= 0 {
 		// A bundle in progress may yet be rejected or discarded, which returns its slot.
 		if !sealer.bundles.hasBundleInProgress(hospital) {
-			for _, member := range ready {
-				sealer.members.dropMember(member, sealer.refuseAsExhausted())
+			for _, submission := range ready {
+				sealer.submissions.dropSubmission(submission, sealer.refuseAsExhausted())
 			}
 		}
 		return false
@@ -70,9 +70,9 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	}
 	ready = selectFewestFailures(ready)
 	if sealer.isRemote(hospital) && sealer.Phase == protocol.PhaseSubmit {
-		ready = sealer.selectRemoteMembers(ready)
+		ready = sealer.selectRemoteSubmissions(ready)
 	}
-	sealer.sealMembers(hospital, ready[:min(len(ready), rule.maxSize)])
+	sealer.sealSubmissions(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
 }
 
@@ -91,14 +91,16 @@ func (sealer *sealer) hasTimeForPartialBatch() bool {
 	return queueTime+ComputeCutoffLead(sealer.Round, sendRate, sealer.Peers) < deadline.Sub(sealer.Host.Now())
 }
 
-func (sealer *sealer) sealMembers(hospital identity.HospitalIndex, members []*Member) {
-	slices.SortFunc(members, func(left, right *Member) int { return cmp.Compare(left.workstation, right.workstation) })
-	sealed := &bundle{hospital: hospital, members: members}
-	for _, member := range members {
-		member.setState(memberSealed)
-		member.bundle = sealed
+func (sealer *sealer) sealSubmissions(hospital identity.HospitalIndex, submissions []*Submission) {
+	slices.SortFunc(submissions, func(left, right *Submission) int {
+		return cmp.Compare(left.workstation, right.workstation)
+	})
+	sealed := &bundle{hospital: hospital, submissions: submissions}
+	for _, submission := range submissions {
+		submission.setState(submissionSealed)
+		submission.bundle = sealed
 	}
-	sealer.members.histories[hospital].hasBundle = true
+	sealer.submissions.histories[hospital].hasBundle = true
 	sealed.content = sealer.newContent(sealer, sealed)
 	sealer.bundles.live = append(sealer.bundles.live, sealed)
 	sealed.content.startPreparation()
@@ -117,7 +119,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		maxSize:       sealer.maxBundleSize,
 		graceEnd:      graceEnd,
 		freeSlotCount: sealer.slots.countFreeSlots(hospital),
-		isDue:         sealer.isDue() && !sealer.members.isCollectingCheckIns(hospital),
+		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital),
 	}
 	if sealer.Phase != protocol.PhaseSubmit {
 		return rule

@@ -22,17 +22,17 @@ func (arrivals *history) recordArrival(requestedAt time.Time) {
 	arrivals.arrivalCount++
 }
 
-// backlog describes the workstations of a hospital that has at least one ready member.
+// backlog describes the workstations of a hospital that has at least one ready submission.
 type backlog struct {
 	history
 	// Of expectedCount workstations, readyCount wait to be sealed, arrivingCount are about to, and missingCount have
 	// not been heard from.
 	expectedCount, readyCount, arrivingCount, missingCount int
-	// oldestReadyAt is the earliest readyAt of the ready members.
+	// oldestReadyAt is the earliest readyAt of the ready submissions.
 	oldestReadyAt time.Time
-	// isRebuilding reports that another member has invalidated a bundle of a ready one.
+	// isRebuilding reports that another submission has invalidated a bundle of a ready one.
 	isRebuilding bool
-	// isComplete reports that only remote hospitals without a member here have missing workstations.
+	// isComplete reports that only remote hospitals without a submission here have missing workstations.
 	isComplete bool
 }
 
@@ -55,7 +55,7 @@ type sealingRule struct {
 	isDue, isDispersing bool
 }
 
-// computeSealTime returns when to seal the ready members. The zero time means at once, and isScheduled false means
+// computeSealTime returns when to seal the ready submissions. The zero time means at once, and isScheduled false means
 // not before the deadline or another event.
 func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, isScheduled bool) {
 	if rule.isDue || waiting.arrivingCount+waiting.missingCount == 0 || waiting.readyCount >= rule.maxSize {
@@ -82,8 +82,8 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	return getLater(sealTime, slotAt), !rule.isDispersing
 }
 
-// getLatestSealTime returns the last time at which a batch crosses the link within the grace period. For a member that
-// is ready only after it, the result is the end of that period.
+// getLatestSealTime returns the last time at which a batch crosses the link within the grace period. For a submission
+// that is ready only after it, the result is the end of that period.
 func (rule sealingRule) getLatestSealTime(readyAt time.Time) time.Time {
 	if latest := rule.graceEnd.Add(-rule.batchTime); readyAt.Before(latest) {
 		return latest
@@ -93,7 +93,7 @@ func (rule sealingRule) getLatestSealTime(readyAt time.Time) time.Time {
 
 // computeAccrualTime returns when the next slot accrues. Half of the slots are there from the start. The others accrue
 // evenly, and the last one credits every update that can still be credited. So however many bundles the pauses have
-// caused, no member waits for more than 2·slotTime.
+// caused, no submission waits for more than 2·slotTime.
 func (rule sealingRule) computeAccrualTime(readyAt time.Time) time.Time {
 	return rule.getLatestSealTime(readyAt).Add(-2 * rule.slotTime * time.Duration(rule.freeSlotCount-1))
 }

@@ -154,7 +154,7 @@ func (slots *slotCounter) countEarlierSlots(account Account) int {
 	return count
 }
 
-// hasSlotFor reports whether a new member of hospital may expect a slot.
+// hasSlotFor reports whether a new submission of hospital may expect a slot.
 func (slots *slotCounter) hasSlotFor(hospital identity.HospitalIndex) bool {
 	// A refusal would send an own update across the link that the last batch still needs.
 	return slots.countFreeSlots(hospital) > 0 ||

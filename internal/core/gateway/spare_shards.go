@@ -21,8 +21,8 @@ func (deliverer *deliverer) mayHoldSpareShards() bool {
 func (deliverer *deliverer) updateSpareShards(sealed *bundle) {
 	isNeeded := sealed.delivery.disperser.IsIdle() && len(sealed.delivery.payloads) == 0
 	if sealed.state == bundleFinalized {
-		isNeeded = !slices.ContainsFunc(deliverer.members.admitted, func(member *Member) bool {
-			return member.hospital == sealed.hospital
+		isNeeded = !slices.ContainsFunc(deliverer.submissions.admitted, func(submission *Submission) bool {
+			return submission.hospital == sealed.hospital
 		})
 	}
 	if !isNeeded && deliverer.mayHoldSpareShards() {

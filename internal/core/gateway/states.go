@@ -5,36 +5,37 @@ import (
 	"slices"
 )
 
-type memberState string
+type submissionState string
 
 const (
-	// memberVerifying: a worker verifies the check-in.
-	memberVerifying memberState = "verifying"
-	// memberQueued: the workstation waits for permission to send its update.
-	memberQueued memberState = "queued"
-	// memberUploading: the workstation sends its update.
-	memberUploading memberState = "uploading"
-	// memberDeferred: the update is complete, and another one of the same workstation may be ready or sealed.
-	memberDeferred memberState = "deferred"
-	// memberReady: the check-in or update is complete and waits for the sealing rule.
-	memberReady memberState = "ready"
-	// memberSealed: the member is in a bundle.
-	memberSealed memberState = "sealed"
-	// memberSuspended: the member has timed out in a draft. It joins another one after its late answer.
-	memberSuspended memberState = "suspended"
-	// memberDropped: the member is finalized, refused, replaced or disconnected. What was delivered is still credited.
-	memberDropped memberState = "dropped"
+	// submissionVerifying: a worker verifies the check-in.
+	submissionVerifying submissionState = "verifying"
+	// submissionQueued: the workstation waits for permission to send its update.
+	submissionQueued submissionState = "queued"
+	// submissionUploading: the workstation sends its update.
+	submissionUploading submissionState = "uploading"
+	// submissionDeferred: the update is complete, and another one of the same workstation may be ready or sealed.
+	submissionDeferred submissionState = "deferred"
+	// submissionReady: the check-in or update is complete and waits for the sealing rule.
+	submissionReady submissionState = "ready"
+	// submissionSealed: the submission is in a bundle.
+	submissionSealed submissionState = "sealed"
+	// submissionSuspended: the submission has timed out in a draft. It joins another one after its late answer.
+	submissionSuspended submissionState = "suspended"
+	// submissionDropped: the submission is finalized, refused, replaced or disconnected. What was delivered is still
+	// credited.
+	submissionDropped submissionState = "dropped"
 )
 
-// memberTransitions lists the successors of each state. A check-in starts as verifying, and an update as queued.
-var memberTransitions = map[memberState][]memberState{
-	memberVerifying: {memberReady, memberDropped},
-	memberQueued:    {memberUploading, memberDropped},
-	memberUploading: {memberDeferred, memberReady, memberDropped},
-	memberDeferred:  {memberReady, memberDropped},
-	memberReady:     {memberSealed, memberDropped},
-	memberSealed:    {memberReady, memberSuspended, memberDropped},
-	memberSuspended: {memberDeferred, memberDropped},
+// submissionTransitions lists the successors of each state. A check-in starts as verifying, and an update as queued.
+var submissionTransitions = map[submissionState][]submissionState{
+	submissionVerifying: {submissionReady, submissionDropped},
+	submissionQueued:    {submissionUploading, submissionDropped},
+	submissionUploading: {submissionDeferred, submissionReady, submissionDropped},
+	submissionDeferred:  {submissionReady, submissionDropped},
+	submissionReady:     {submissionSealed, submissionDropped},
+	submissionSealed:    {submissionReady, submissionSuspended, submissionDropped},
+	submissionSuspended: {submissionDeferred, submissionDropped},
 }
 
 type bundleState string
@@ -42,13 +43,13 @@ type bundleState string
 const (
 	// bundleSumming: a worker sums and encodes the updates of a batch.
 	bundleSumming bundleState = "summing"
-	// bundleCountersigning: the members of a batch have its commitment, and some have not answered.
+	// bundleCountersigning: the submissions of a batch have its commitment, and some have not answered.
 	bundleCountersigning bundleState = "countersigning"
 	// bundleAssembling: a worker builds each validator's message. For a batch it first verifies the countersignatures.
 	bundleAssembling bundleState = "assembling"
 	// bundleDelivering: the gateway collects acknowledgements, or waits for the ledger's verdict on their certificate.
 	bundleDelivering bundleState = "delivering"
-	// bundleBlocked: too few validators may still acknowledge. The members are refused, and the delivery goes on.
+	// bundleBlocked: too few validators may still acknowledge. The submissions are refused, and the delivery goes on.
 	bundleBlocked bundleState = "blocked"
 	// bundleFinalized: the ledger has accepted the bundle, and some validators still lack their part.
 	bundleFinalized bundleState = "finalized"
@@ -67,8 +68,8 @@ var bundleTransitions = map[bundleState][]bundleState{
 	bundleFinalized:      {bundleEnded},
 }
 
-func (member *Member) setState(next memberState) {
-	applyTransition(memberTransitions, &member.state, next)
+func (submission *Submission) setState(next submissionState) {
+	applyTransition(submissionTransitions, &submission.state, next)
 }
 
 func (sealed *bundle) setState(next bundleState) {

@@ -18,8 +18,8 @@ type Upload struct {
 	domain         wire.Domain
 	parameterCount int
 	receivedBytes  atomic.Int64
-	// isReleased is set once the gateway has dropped the member, hasReader from the start of ReadFrom on, and isReading
-	// until its end.
+	// isReleased is set once the gateway has dropped the submission, hasReader from the start of ReadFrom on, and
+	// isReading until its end.
 	isReleased, hasReader, isReading atomic.Bool
 	// isSpooling is set during each write to the update's file.
 	isSpooling atomic.Bool
@@ -44,7 +44,7 @@ type Upload struct {
 func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.parameterCount }
 
 // ReadFrom reads GetSizeBytes bytes from reader. A second call fails.
-// It frees the buffer of a dropped member at once, so a workstation cannot hold one for each of its connections.
+// It frees the buffer of a dropped submission at once, so a workstation cannot hold one for each of its connections.
 func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
 	hadReader := upload.hasReader.Swap(true)
 	if hadReader {

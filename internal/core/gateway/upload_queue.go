@@ -12,42 +12,44 @@ import (
 
 // finishUpload queues the update that Upload.ReadFrom has read. connection gets a commitment or a refusal.
 func (gateway *Gateway) finishUpload(connection *Connection) {
-	member := connection.member
-	members := gateway.members
+	submission := connection.submission
+	submissions := gateway.submissions
 	switch {
-	case member.state == memberUploading && member.upload.refusal != nil:
-		members.dropMember(member, member.upload.refusal)
-	case member.state != memberUploading || !member.upload.isRead:
+	case submission.state == submissionUploading && submission.upload.refusal != nil:
+		submissions.dropSubmission(submission, submission.upload.refusal)
+	case submission.state != submissionUploading || !submission.upload.isRead:
 		connection.respond(protocol.Refuse(protocol.RefusalInvalid,
 			"FinishUpload must follow BeginUpload once, with the whole update"))
 		connection.Close()
-	case members.findEqualUpdate(member) != nil:
-		members.mergeMember(member, members.findEqualUpdate(member))
-	case members.hasSelectedMember(member.workstation):
+	case submissions.findEqualUpdate(submission) != nil:
+		submissions.mergeSubmission(submission, submissions.findEqualUpdate(submission))
+	case submissions.hasSelectedSubmission(submission.workstation):
 		// Only a countersignature shows which of the two updates is the workstation's own.
-		gateway.storage.completeUpdate(member)
-		member.setState(memberDeferred)
+		gateway.storage.completeUpdate(submission)
+		submission.setState(submissionDeferred)
 	default:
-		gateway.storage.completeUpdate(member)
-		members.markReady(member)
+		gateway.storage.completeUpdate(submission)
+		submissions.markReady(submission)
 	}
 	gateway.RequestUpdate(0)
 }
 
-func (member *Member) isTransferring(now time.Time) bool {
-	return member.state == memberUploading && !member.upload.isStalled(now)
+func (submission *Submission) isTransferring(now time.Time) bool {
+	return submission.state == submissionUploading && !submission.upload.isStalled(now)
 }
 
-// isArriving reports whether the member is expected to become ready soon.
-func (member *Member) isArriving(now time.Time) bool {
-	return member.state == memberVerifying || member.state == memberQueued || member.isTransferring(now)
+// isArriving reports whether the submission is expected to become ready soon.
+func (submission *Submission) isArriving(now time.Time) bool {
+	return submission.state == submissionVerifying || submission.state == submissionQueued ||
+		submission.isTransferring(now)
 }
 
 // findRemoteUploadRefusal returns why the gateway cannot take an update of the remote hospital home now, or nil.
 func (gateway *Gateway) findRemoteUploadRefusal(home identity.HospitalIndex) *protocol.Response {
 	unfinishedCount := 0
-	for _, member := range gateway.members.admitted {
-		if member.home == home && (member.state == memberQueued || member.state == memberUploading) {
+	for _, submission := range gateway.submissions.admitted {
+		if submission.home == home &&
+			(submission.state == submissionQueued || submission.state == submissionUploading) {
 			unfinishedCount++
 		}
 	}
@@ -67,27 +69,27 @@ func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
 	deadline := gateway.computeUploadEnd()
 	activeCounts := map[identity.HospitalIndex]int{}
-	for _, member := range slices.Clone(gateway.members.admitted) {
-		isRemote := gateway.isRemote(member.hospital)
+	for _, submission := range slices.Clone(gateway.submissions.admitted) {
+		isRemote := gateway.isRemote(submission.hospital)
 		limit := maxOwnUploadCount
 		if isRemote {
 			limit = maxRemoteUploadCount
 		}
-		if member.state == memberQueued && activeCounts[member.home] < limit &&
-			gateway.members.freeUploadSlot(member.workstation) {
-			gateway.startUpload(member)
+		if submission.state == submissionQueued && activeCounts[submission.home] < limit &&
+			gateway.submissions.freeUploadSlot(submission.workstation) {
+			gateway.startUpload(submission)
 		}
 		// An upload that cannot finish must not keep the queued ones waiting until the deadline.
-		if isRemote && member.isTransferring(now) && !member.upload.isTooSlow(now, deadline) ||
-			!isRemote && member.state == memberUploading && member.upload.isLimitedByGateway(now) {
-			activeCounts[member.home]++
+		if isRemote && submission.isTransferring(now) && !submission.upload.isTooSlow(now, deadline) ||
+			!isRemote && submission.state == submissionUploading && submission.upload.isLimitedByGateway(now) {
+			activeCounts[submission.home]++
 		}
 	}
 }
 
-func (gateway *Gateway) startUpload(member *Member) {
-	member.setState(memberUploading)
-	member.upload = &Upload{
+func (gateway *Gateway) startUpload(submission *Submission) {
+	submission.setState(submissionUploading)
+	submission.upload = &Upload{
 		update:         &maskedUpdate{},
 		domain:         gateway.Round.Domain,
 		parameterCount: gateway.Round.Layout.ParameterCount,
@@ -96,6 +98,6 @@ func (gateway *Gateway) startUpload(member *Member) {
 		observedAt:     gateway.Host.Now(),
 		sampledAt:      gateway.Host.Now(),
 	}
-	gateway.storage.assignStorage(member)
-	member.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(member.hospital)})
+	gateway.storage.assignStorage(submission)
+	submission.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(submission.hospital)})
 }

@@ -26,8 +26,8 @@ type SpoolFile = interface {
 // uploadStorage tracks the memory and the files of a phase's uploads.
 type uploadStorage struct {
 	*environment
-	members *memberList
-	bundles *bundleList
+	submissions *submissionList
+	bundles     *bundleList
 	// uploads holds those whose memory or file is in use.
 	uploads []*Upload
 	// openSums holds, by hospital, the running sum that the next spooled update joins.
@@ -44,15 +44,15 @@ func (storage *uploadStorage) releaseAll() {
 	clear(storage.openSums)
 }
 
-// assignStorage gives the upload of member a spool file unless it fits in memory. So no upload waits for the memory
+// assignStorage gives the upload of submission a spool file unless it fits in memory. So no upload waits for the memory
 // that a stalled one holds.
-func (storage *uploadStorage) assignStorage(member *Member) {
+func (storage *uploadStorage) assignStorage(submission *Submission) {
 	if storage.Spool == nil {
 		return
 	}
 	// A remote workstation leaves room for the own hospital's updates, in memory and on the disk.
 	var reservedCount int64
-	if storage.isRemote(member.hospital) {
+	if storage.isRemote(submission.hospital) {
 		reservedCount = int64(storage.Progress.CountMissing(storage.Hospital))
 	}
 	updateBytes := int64(field.ElementSize * storage.Round.Layout.ParameterCount)
@@ -65,13 +65,14 @@ func (storage *uploadStorage) assignStorage(member *Member) {
 	}
 	if freeCount <= 0 {
 		reservedBytes := max(0, reservedCount-capacity) * updateBytes
-		member.upload.update.file = storage.Spool.NewFile(minFreeDiskBytes + storage.computeBlobBytes() + reservedBytes)
+		submission.upload.update.file = storage.Spool.NewFile(minFreeDiskBytes + storage.computeBlobBytes() +
+			reservedBytes)
 		// Sealing reads the incomplete updates of a sum back, so their number is bounded. Others join once complete.
-		if storage.countIncompleteUpdates(member.hospital) < maxOwnUploadCount {
-			storage.joinOpenSum(member)
+		if storage.countIncompleteUpdates(submission.hospital) < maxOwnUploadCount {
+			storage.joinOpenSum(submission)
 		}
 	}
-	storage.uploads = append(storage.uploads, member.upload)
+	storage.uploads = append(storage.uploads, submission.upload)
 }
 
 // computeBlobBytes returns the size of one shard for each chain that the validators' gateways may have, and of the
@@ -93,24 +94,24 @@ func (storage *uploadStorage) countIncompleteUpdates(hospital identity.HospitalI
 	return count
 }
 
-// completeUpdate records that all bytes of the update of member are read.
-func (storage *uploadStorage) completeUpdate(member *Member) {
-	member.upload.update.isComplete = true
-	if member.upload.update.file != nil {
-		storage.joinOpenSum(member)
+// completeUpdate records that all bytes of the update of submission are read.
+func (storage *uploadStorage) completeUpdate(submission *Submission) {
+	submission.upload.update.isComplete = true
+	if submission.upload.update.file != nil {
+		storage.joinOpenSum(submission)
 	}
 }
 
-func (storage *uploadStorage) joinOpenSum(member *Member) {
+func (storage *uploadStorage) joinOpenSum(submission *Submission) {
 	// A dropped update keeps its file until it is subtracted, so repeated uploads could fill the disk.
-	if storage.hasJoinedSum[member.workstation] {
+	if storage.hasJoinedSum[submission.workstation] {
 		return
 	}
-	storage.hasJoinedSum[member.workstation] = true
-	if storage.openSums[member.hospital] == nil {
-		storage.openSums[member.hospital] = newRunningSum(storage.Round.Layout.ParameterCount)
+	storage.hasJoinedSum[submission.workstation] = true
+	if storage.openSums[submission.hospital] == nil {
+		storage.openSums[submission.hospital] = newRunningSum(storage.Round.Layout.ParameterCount)
 	}
-	storage.startMove(member.upload.update, storage.openSums[member.hospital])
+	storage.startMove(submission.upload.update, storage.openSums[submission.hospital])
 }
 
 func (storage *uploadStorage) startMove(update *maskedUpdate, target *runningSum) {
@@ -139,7 +140,7 @@ func (storage *uploadStorage) sealRunningSum(hospital identity.HospitalIndex, ba
 	}
 }
 
-// releaseUnusedStorage frees the memory and the files of the uploads that no member, batch or connection needs.
+// releaseUnusedStorage frees the memory and the files of the uploads that no submission, batch or connection needs.
 func (storage *uploadStorage) releaseUnusedStorage() {
 	if !slices.ContainsFunc(storage.uploads, func(upload *Upload) bool { return upload.isReleased.Load() }) {
 		return
@@ -173,9 +174,9 @@ func (storage *uploadStorage) releaseUnusedStorage() {
 
 // listSummableUploads returns the uploads that a worker reads or may yet read.
 func (storage *uploadStorage) listSummableUploads() (uploads []*Upload) {
-	for _, member := range storage.members.admitted {
-		if member.upload != nil {
-			uploads = append(uploads, member.upload)
+	for _, submission := range storage.submissions.admitted {
+		if submission.upload != nil {
+			uploads = append(uploads, submission.upload)
 		}
 	}
 	for _, sealed := range storage.bundles.live {

@@ -25,7 +25,7 @@ func getChunk(vector []uint32, index int) []uint32 {
 	return vector[index*uploadChunkLength : min((index+1)*uploadChunkLength, len(vector))]
 }
 
-// maskedUpdate is the content of an upload. That is immutable once its member is ready, so workers may read it.
+// maskedUpdate is the content of an upload. That is immutable once its submission is ready, so workers may read it.
 type maskedUpdate struct {
 	digest wire.Digest
 	// The update is either in values or in file.

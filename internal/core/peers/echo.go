@@ -36,7 +36,7 @@ func (table *Table) IsHeardByQuorum(committee *identity.Committee) bool {
 }
 
 // HasEchoQuorum reports whether a quorum of committee has stated within ContactTimeout that it hears this process.
-// Unlike IsHeardByQuorum, it holds while a restarted peer greets.
+// Unlike IsHeardByQuorum, it holds while a restarted peer sends its initial status.
 func (table *Table) HasEchoQuorum(committee *identity.Committee) bool {
 	return table.hasQuorumSince(committee, ContactTimeout, func(peer record) time.Time { return peer.echoedAt })
 }

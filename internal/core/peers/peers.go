@@ -115,7 +115,8 @@ func (table *Table) Record(peer identity.PublicKey, status Status) {
 		updated.servedAt = now
 		updated.excusedTime = table.excusedTime
 	}
-	// A peer greets before it has heard this process, and its reply to this process's greeting may arrive first.
+	// A peer sends its initial status before it has heard this process, and its reply to that of this process may
+	// arrive first.
 	status.Echo.IsHeard = now.Sub(updated.echoedAt) < table.timeoutFactor.Scale(reorderWindow)
 	updated.status = status
 	updated.receivedAt = now

@@ -36,7 +36,7 @@ func (custodian *Custodian) ExpandCertificate(payload *protocol.Payload) bool {
 }
 
 // keepGroup keeps at most one check-in for each workstation of the gateway's hospital, which bounds the memory.
-func (custodian *Custodian) keepGroup(held *holding, group protocol.CheckInGroup) {
+func (custodian *Custodian) keepGroup(held *storedDelivery, group protocol.CheckInGroup) {
 	custodian.deliveredCounts[group.Gateway] += len(group.CheckIns)
 	hospital := &custodian.State.Membership.Hospitals[group.Gateway.GetHospital()]
 	if custodian.deliveredCounts[group.Gateway] <= hospital.Quota {
@@ -47,7 +47,7 @@ func (custodian *Custodian) keepGroup(held *holding, group protocol.CheckInGroup
 // takeGroup returns the group that the author of payload has delivered, or nil. It returns each only once, so a faulty
 // gateway cannot turn many small messages into large payloads.
 func (custodian *Custodian) takeGroup(payload *protocol.Payload, subject wire.Digest) *protocol.CheckInGroup {
-	held := custodian.holdings[subject]
+	held := custodian.deliveries[subject]
 	if held == nil || held.account.Gateway != payload.Author.GetGateway() {
 		return nil
 	}

@@ -19,15 +19,15 @@ func (custodian *Custodian) updateBatches() {
 	for _, held := range custodian.liveBatches {
 		custodian.updateBatch(held)
 	}
-	custodian.liveBatches = slices.DeleteFunc(custodian.liveBatches, func(held *holding) bool {
-		return held.isReleased || custodian.holdings[held.subject] != held
+	custodian.liveBatches = slices.DeleteFunc(custodian.liveBatches, func(held *storedDelivery) bool {
+		return held.isReleased || custodian.deliveries[held.subject] != held
 	})
 	custodian.limitMemberShards()
 }
 
-func (custodian *Custodian) updateBatch(held *holding) {
+func (custodian *Custodian) updateBatch(held *storedDelivery) {
 	status := round.GetBatchStatus(custodian.State, held.subject, held.commitment)
-	parent := custodian.holdings[held.commitment.Parent]
+	parent := custodian.deliveries[held.commitment.Parent]
 	held.isUnacceptable = status == round.BatchUnacceptable || parent != nil && parent.isUnacceptable
 	parentShard := custodian.FindShard(held.commitment.Parent)
 	switch {
@@ -49,12 +49,12 @@ func (custodian *Custodian) updateBatch(held *holding) {
 	}
 }
 
-func (held *holding) lacksEvidence() bool {
+func (held *storedDelivery) lacksEvidence() bool {
 	return held.unverified.Manifest.Layers != nil && held.unverified.evidence == nil
 }
 
 // releaseShard frees the shard, unless a worker has it.
-func (held *holding) releaseShard() {
+func (held *storedDelivery) releaseShard() {
 	held.isReleased = held.unverified != nil || held.stored != nil
 	held.unverified = nil
 	if held.stored != nil {
@@ -62,7 +62,7 @@ func (held *holding) releaseShard() {
 	}
 }
 
-func (held *holding) setShard(shard []byte) {
+func (held *storedDelivery) setShard(shard []byte) {
 	if held.lightAnswers != nil {
 		held.lightAnswers.Cancel()
 		held.lightAnswers = nil

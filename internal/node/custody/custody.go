@@ -42,9 +42,9 @@ type Config struct {
 // Custodian holds the shares and shards of one round, in memory and on the disk.
 type Custodian struct {
 	Config
-	holdings map[wire.Digest]*holding
-	// liveBatches lists the holdings whose shard is in memory, in order of arrival, as of updatedHeight.
-	liveBatches   []*holding
+	deliveries map[wire.Digest]*storedDelivery
+	// liveBatches lists the deliveries whose shard is in memory, in order of arrival, as of updatedHeight.
+	liveBatches   []*storedDelivery
 	updatedHeight uint64
 	// invalidCounts counts the deliveries that failed verification. An honest gateway makes none.
 	invalidCounts   map[gateway.Account]int
@@ -58,8 +58,8 @@ type Custodian struct {
 	isClosed  bool
 }
 
-// holding is one delivery. stored is nil until it is verified and synced.
-type holding struct {
+// storedDelivery is one delivery. stored is nil until it is verified and synced.
+type storedDelivery struct {
 	subject wire.Digest
 	account gateway.Account
 	stored  *record
@@ -81,7 +81,7 @@ type holding struct {
 // New returns the custodian of config.State, with what an earlier process stored for that round.
 func New(config Config) *Custodian {
 	custodian := &Custodian{
-		Config: config, holdings: map[wire.Digest]*holding{}, invalidCounts: map[gateway.Account]int{},
+		Config: config, deliveries: map[wire.Digest]*storedDelivery{}, invalidCounts: map[gateway.Account]int{},
 		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
 	}
 	custodian.deliveredCounts = map[identity.GatewayIndex]int{}
@@ -90,8 +90,8 @@ func New(config Config) *Custodian {
 		hasBlob[BlobDirectory+"/"+name] = true
 	}
 	visitRecords(config.Store, config.State.Domain.Round, func(stored *record) {
-		held := &holding{subject: stored.Subject, account: stored.Account, stored: stored}
-		custodian.holdings[stored.Subject] = held
+		held := &storedDelivery{subject: stored.Subject, account: stored.Account, stored: stored}
+		custodian.deliveries[stored.Subject] = held
 		if stored.Manifest != nil {
 			held.commitment = &stored.Manifest.Commitment
 			custodian.detachShard(held, hasBlob[custodian.formatSpillName(held)])
@@ -106,15 +106,15 @@ func (custodian *Custodian) Close() { custodian.isClosed = true }
 
 // IsHeld reports whether the delivery with digest subject is stored or is being verified.
 func (custodian *Custodian) IsHeld(subject wire.Digest) bool {
-	return custodian.holdings[subject] != nil
+	return custodian.deliveries[subject] != nil
 }
 
-// reserveSlot returns a new holding for subject. It answers a repeated or refused delivery, and returns nil.
+// reserveSlot returns a new storedDelivery for subject. It answers a repeated or refused delivery, and returns nil.
 // commitment is nil for a group.
 func (custodian *Custodian) reserveSlot(
 	account gateway.Account, subject wire.Digest, commitment *protocol.BatchCommitment,
-) *holding {
-	if held := custodian.holdings[subject]; held != nil {
+) *storedDelivery {
+	if held := custodian.deliveries[subject]; held != nil {
 		custodian.acknowledge(held)
 		return nil
 	}
@@ -133,20 +133,20 @@ func (custodian *Custodian) reserveSlot(
 		custodian.sendReply(account.Gateway, reply)
 		return nil
 	}
-	held := &holding{subject: subject, account: account}
-	custodian.holdings[subject] = held
+	held := &storedDelivery{subject: subject, account: account}
+	custodian.deliveries[subject] = held
 	return held
 }
 
 // verifyAndStore runs verify outside the event loop, syncs what it returns, and only then acknowledges.
-func (custodian *Custodian) verifyAndStore(held *holding, verify func() (*record, error)) {
+func (custodian *Custodian) verifyAndStore(held *storedDelivery, verify func() (*record, error)) {
 	subject := held.subject
 	account := held.account
 	custodian.Host.Go(func() func() {
 		verified, err := verify()
 		if err != nil {
 			return func() {
-				delete(custodian.holdings, subject)
+				delete(custodian.deliveries, subject)
 				custodian.invalidCounts[account]++
 				custodian.sendReply(account.Gateway,
 					protocol.DeliveryReply{Subject: subject, Refusal: err.Error()})
@@ -179,7 +179,7 @@ func (custodian *Custodian) syncRecords() {
 			custodian.isSyncing = false
 			custodian.syncRecords()
 			for _, stored := range records {
-				held := custodian.holdings[stored.Subject]
+				held := custodian.deliveries[stored.Subject]
 				held.stored = stored
 				custodian.acknowledge(held)
 			}
@@ -199,7 +199,7 @@ func (custodian *Custodian) deleteLateBlob(name string) {
 
 // HandleProbe answers a gateway that has no reply to a delivery.
 func (custodian *Custodian) HandleProbe(from identity.GatewayIndex, probe *protocol.DeliveryProbe) {
-	held := custodian.holdings[probe.Subject]
+	held := custodian.deliveries[probe.Subject]
 	switch {
 	case probe.Round != custodian.State.Domain.Round:
 	case held == nil:
@@ -210,7 +210,7 @@ func (custodian *Custodian) HandleProbe(from identity.GatewayIndex, probe *proto
 }
 
 // acknowledge signs for a delivery that is synced. One that is not yet gets its reply later.
-func (custodian *Custodian) acknowledge(held *holding) {
+func (custodian *Custodian) acknowledge(held *storedDelivery) {
 	stored := held.stored
 	if stored == nil {
 		return

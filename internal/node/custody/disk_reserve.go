@@ -54,7 +54,7 @@ func (custodian *Custodian) checkDiskReserve(account gateway.Account, deliveryCo
 // countUnwrittenShards counts the admitted shards that the free space of the disk may not reflect yet.
 func (custodian *Custodian) countUnwrittenShards() (count int) {
 	for _, held := range custodian.liveBatches {
-		if held.stored == nil && !held.isReleased && custodian.holdings[held.subject] == held {
+		if held.stored == nil && !held.isReleased && custodian.deliveries[held.subject] == held {
 			count++
 		}
 	}
@@ -65,7 +65,7 @@ func (custodian *Custodian) countUnwrittenShards() (count int) {
 // honest gateway does not wait for the finalization of its previous batch.
 func (custodian *Custodian) countExcessBatches(account gateway.Account) int {
 	count := 0
-	for _, held := range custodian.holdings {
+	for _, held := range custodian.deliveries {
 		if held.account == account && custodian.State.GetVerdict(held.subject) != round.VerdictAccepted {
 			count++
 		}

@@ -35,7 +35,7 @@ func (custodian *Custodian) ReleaseShares(closure *round.Closure, use func(*prot
 		saveRelease, isApproved = custodian.ApproveRelease(closure)
 	}
 	var records []*record
-	for _, held := range custodian.holdings {
+	for _, held := range custodian.deliveries {
 		if held.stored != nil && isApproved {
 			records = append(records, held.stored)
 		}

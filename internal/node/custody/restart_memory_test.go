@@ -26,7 +26,7 @@ func TestRestartLeavesSpilledShardsOnTheDisk(t *testing.T) {
 	if !custodian.IsHeld(spilled) || custodian.FindShard(spilled) != nil {
 		t.Error("the spilled shard is in memory or lost, expected it on the disk")
 	}
-	if actual := cap(custodian.holdings[resident].stored.shard); actual != shardBytes {
+	if actual := cap(custodian.deliveries[resident].stored.shard); actual != shardBytes {
 		t.Errorf("the resident shard keeps %d bytes in memory, expected %d", actual, shardBytes)
 	}
 }

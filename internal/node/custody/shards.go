@@ -61,7 +61,7 @@ func (custodian *Custodian) HandleShard(
 }
 
 // verifyShard checks held.unverified, and also its difference from parentShard if that is not nil.
-func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
+func (custodian *Custodian) verifyShard(held *storedDelivery, parentShard []uint32) {
 	context := custodian.State.Context
 	roster := custodian.State.Roster
 	received := held.unverified
@@ -97,15 +97,15 @@ func (custodian *Custodian) verifyShard(held *holding, parentShard []uint32) {
 
 // IsVerifyingShardSince reports whether a shard whose verification began before start is not yet verified and synced.
 func (custodian *Custodian) IsVerifyingShardSince(start time.Time) bool {
-	return slices.ContainsFunc(custodian.liveBatches, func(held *holding) bool {
+	return slices.ContainsFunc(custodian.liveBatches, func(held *storedDelivery) bool {
 		return held.stored == nil && !held.verifyingSince.IsZero() && held.verifyingSince.Before(start) &&
-			custodian.holdings[held.subject] == held
+			custodian.deliveries[held.subject] == held
 	})
 }
 
 // FindShard returns this validator's verified and synced shard of batch, or nil. The caller must not modify it.
 func (custodian *Custodian) FindShard(batch wire.Digest) []uint32 {
-	if held := custodian.holdings[batch]; held != nil && held.stored != nil && len(held.stored.shard) > 0 {
+	if held := custodian.deliveries[batch]; held != nil && held.stored != nil && len(held.stored.shard) > 0 {
 		return field.AsVector[uint32](held.stored.shard)
 	}
 	return nil
@@ -119,17 +119,17 @@ func (custodian *Custodian) HandleShardRequest(from identity.GatewayIndex, reque
 	response := protocol.ShardReference{Round: request.Round, Batch: request.Batch}
 	shard := custodian.FindShard(request.Batch)
 	isLight := custodian.State.Committee.IsLightGateway(from)
-	if shard != nil && isLight && custodian.holdings[request.Batch].account.Gateway != from {
+	if shard != nil && isLight && custodian.deliveries[request.Batch].account.Gateway != from {
 		return // A light gateway needs only the head of its own chain, after a restart.
 	}
 	if shard != nil {
-		response.Proof = custodian.holdings[request.Batch].stored.Proof
+		response.Proof = custodian.deliveries[request.Batch].stored.Proof
 	}
 	message := wire.NewMessage(wire.KindShardResponse, response)
 	if shard != nil {
 		message = message.WithBody(field.AsBytes(shard)).WithPriority(custodian.chargeRepair(from, request.Batch))
 	}
-	if held := custodian.holdings[request.Batch]; shard != nil && isLight {
+	if held := custodian.deliveries[request.Batch]; shard != nil && isLight {
 		held.lightAnswers = cmp.Or(held.lightAnswers, &wire.Transfer{})
 		message = message.WithTransfer(held.lightAnswers)
 	}

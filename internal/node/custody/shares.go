@@ -51,15 +51,15 @@ func (custodian *Custodian) HandleCheckIns(from identity.GatewayIndex, delivery 
 // WatchGroups returns a function that reports whether one of the groups that are now being verified or synced is still
 // unanswered.
 func (custodian *Custodian) WatchGroups() (isAnyPending func() bool) {
-	var watched []*holding
-	for _, held := range custodian.holdings {
+	var watched []*storedDelivery
+	for _, held := range custodian.deliveries {
 		if held.account.Phase == protocol.PhaseCheckIn {
 			watched = append(watched, held)
 		}
 	}
 	return func() bool {
-		return slices.ContainsFunc(watched, func(held *holding) bool {
-			return held.stored == nil && custodian.holdings[held.subject] == held
+		return slices.ContainsFunc(watched, func(held *storedDelivery) bool {
+			return held.stored == nil && custodian.deliveries[held.subject] == held
 		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 func (custodian *Custodian) computeUsage(account gateway.Account) gateway.Usage {
 	usage := account.NewUsage(custodian.State.Context)
-	for _, held := range custodian.holdings {
+	for _, held := range custodian.deliveries {
 		if held.account == account {
 			usage.Add(held.isUnacceptable)
 		}
@@ -21,7 +21,7 @@ func (custodian *Custodian) replacesMemberBatch(account gateway.Account, commitm
 	if commitment == nil || custodian.State.Committee.HasValidator(account.Gateway.GetHospital()) {
 		return false
 	}
-	for _, held := range custodian.holdings {
+	for _, held := range custodian.deliveries {
 		if held.account == account && !held.isUnacceptable && held.commitment.Parent == commitment.Parent {
 			return true
 		}
@@ -32,7 +32,7 @@ func (custodian *Custodian) replacesMemberBatch(account gateway.Account, commitm
 // CountUsedSlots returns how much of each limit is used, as far as this validator knows.
 func (custodian *Custodian) CountUsedSlots() map[gateway.Account]int {
 	counts := map[gateway.Account]int{}
-	for _, held := range custodian.holdings {
+	for _, held := range custodian.deliveries {
 		if !held.isUnacceptable {
 			counts[held.account]++
 		}

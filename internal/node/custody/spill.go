@@ -34,20 +34,20 @@ func (custodian *Custodian) limitMemberShards() {
 	if len(custodian.liveBatches) <= limit {
 		return
 	}
-	var resident []*holding
-	isAwaited := map[*holding]bool{}
+	var resident []*storedDelivery
+	isAwaited := map[*storedDelivery]bool{}
 	for _, held := range custodian.liveBatches {
-		isLive := !held.isReleased && custodian.holdings[held.subject] == held
+		isLive := !held.isReleased && custodian.deliveries[held.subject] == held
 		if isLive && held.spill == spillNone && !state.Committee.HasValidator(held.account.Gateway.GetHospital()) {
 			resident = append(resident, held)
 		}
 		if held.unverified != nil {
-			isAwaited[custodian.holdings[held.commitment.Parent]] = true
+			isAwaited[custodian.deliveries[held.commitment.Parent]] = true
 		}
 	}
 	excessCount := len(resident) - limit
 	for _, held := range resident {
-		parent := custodian.holdings[held.commitment.Parent]
+		parent := custodian.deliveries[held.commitment.Parent]
 		isParentUsable := parent != nil && parent.account == held.account && !parent.isReleased
 		switch {
 		case excessCount <= 0:
@@ -55,7 +55,7 @@ func (custodian *Custodian) limitMemberShards() {
 		case held.unverified != nil && (!isParentUsable || held.lacksEvidence()):
 			// Nothing was acknowledged, and an honest gateway's probe finds the shard missing.
 			held.unverified = nil
-			delete(custodian.holdings, held.subject)
+			delete(custodian.deliveries, held.subject)
 			excessCount--
 		case held.stored != nil && !isAwaited[held] &&
 			round.GetBatchStatus(state, held.subject, held.commitment) == round.BatchPending:
@@ -65,13 +65,13 @@ func (custodian *Custodian) limitMemberShards() {
 	}
 }
 
-func (custodian *Custodian) formatSpillName(held *holding) string {
+func (custodian *Custodian) formatSpillName(held *storedDelivery) string {
 	return formatBlobName(custodian.State.Domain.Round, held.subject) + spillSuffix
 }
 
 // detachShard frees the segment from which a restart has read held. It copies the shard only if the earlier process had
 // it in memory.
-func (custodian *Custodian) detachShard(held *holding, isSpilled bool) {
+func (custodian *Custodian) detachShard(held *storedDelivery, isSpilled bool) {
 	switch status := round.GetBatchStatus(custodian.State, held.subject, held.commitment); {
 	case status == round.BatchUnacceptable || status == round.BatchSuperseded:
 		held.releaseShard()
@@ -84,7 +84,7 @@ func (custodian *Custodian) detachShard(held *holding, isSpilled bool) {
 }
 
 // spillShard writes the shard again, because reading it from its segment would load all others of that segment too.
-func (custodian *Custodian) spillShard(held *holding) {
+func (custodian *Custodian) spillShard(held *storedDelivery) {
 	held.spill = spillBusy
 	shard := held.stored.shard
 	name := custodian.formatSpillName(held)
@@ -103,7 +103,7 @@ func (custodian *Custodian) spillShard(held *holding) {
 }
 
 // restoreShard starts reading the shard of held, which may be nil, if it is spilled.
-func (custodian *Custodian) restoreShard(held *holding) {
+func (custodian *Custodian) restoreShard(held *storedDelivery) {
 	if held == nil || held.spill != spillDone || held.isReleased || custodian.isClosed {
 		return
 	}
@@ -114,7 +114,7 @@ func (custodian *Custodian) restoreShard(held *holding) {
 		return func() {
 			held.spill = spillNone
 			if !isFound {
-				delete(custodian.holdings, held.subject) // The shard is then repaired like any that is missing.
+				delete(custodian.deliveries, held.subject) // The shard is then repaired like any that is missing.
 			} else if !held.isReleased {
 				held.setShard(shard)
 			}

@@ -235,5 +235,5 @@ func (timer *Timer) moveWindow(offset time.Duration) {
 
 func (timer *Timer) canEndEarly() bool {
 	isUnaligned := timer.phase == protocol.PhaseSubmit && timer.state.Study.Settings.RoundPeriod == 0
-	return (timer.phase == protocol.PhaseCheckIn || isUnaligned) && timer.state.IsNobodyMissing()
+	return (timer.phase == protocol.PhaseCheckIn || isUnaligned) && timer.state.IsPhaseComplete()
 }

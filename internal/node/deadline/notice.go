@@ -29,7 +29,7 @@ func (timer *Timer) UpdateNotice(own peers.Status) {
 		timer.submitEarlyNotice()
 		return
 	}
-	if !timer.state.IsNobodyMissing() {
+	if !timer.state.IsPhaseComplete() {
 		isWaiting := timer.updateGracePeriod(own)
 		if isWaiting {
 			timer.isCertificatePending = nil // A gateway may withdraw its statement until the notice is signed.

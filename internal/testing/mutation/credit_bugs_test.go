@@ -24,8 +24,9 @@ var creditBugs = []bug{{
 	detectors: []string{"core/gateway.TestNoBatchSettingLosesAPunctualUpdate"},
 }, {
 	name: "gateway: a replay displaces the waiting request", file: "core/gateway/admission.go",
-	original:    "connection.attachMember(member)",
-	replacement: "connection.attachMember(member); gateway.members.dropWorkstation(workstation, refuseAsReplaced(0))",
+	original: "connection.attachSubmission(submission)",
+	replacement: "connection.attachSubmission(submission); " +
+		"gateway.submissions.dropWorkstation(workstation, refuseAsReplaced(0))",
 	detectors: []string{
 		"core/gateway.TestReplayedCheckInChangesNothing", "core/gateway.TestReplayedUploadChangesNothing",
 	},
@@ -35,8 +36,8 @@ var creditBugs = []bug{{
 	detectors: []string{"node.TestOverlappingBatchesCreditAWorkstationOnce"},
 }, {
 	name: "an unsigned index hides an ineligible workstation", file: "core/gateway/admission.go",
-	original:    "gateway.Round.Directory.GetEligibleHospital(member.workstation) < 0",
-	replacement: "member.hospital < 0",
+	original:    "gateway.Round.Directory.GetEligibleHospital(submission.workstation) < 0",
+	replacement: "submission.hospital < 0",
 	detectors:   []string{"core/gateway.TestCheckInDuringAPauseIsRefused"},
 }, {
 	name: "spool: a corrupt file is blamed on its workstation", file: "core/gateway/upload_vector.go",

@@ -19,11 +19,11 @@ var deadlineBugs = []bug{{
 	detectors: []string{"core/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
 }, {
 	name: "check-ins after the deadline are sealed singly", file: "core/gateway/sealing.go",
-	original: " && !sealer.members.isCollectingCheckIns(hospital)", replacement: "",
+	original: " && !sealer.submissions.isCollectingCheckIns(hospital)", replacement: "",
 	detectors: []string{"core/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots"},
 }, {
-	name: "disconnection drops a check-in", file: "core/gateway/member.go",
-	original: "if member.checkIn != nil {", replacement: "if false {",
+	name: "disconnection drops a check-in", file: "core/gateway/submission.go",
+	original: "if submission.checkIn != nil {", replacement: "if false {",
 	detectors: []string{"core/gateway.TestPunctualCheckInSurvivesAFailoverAfterTheDeadline"},
 }, {
 	name: "payload of the next round is charged", file: "ledger/mempool/pending.go",
@@ -105,7 +105,7 @@ var deadlineBugs = []bug{{
 	detectors: []string{"testing/simulation.TestPunctualWorkstationIsCreditedWithALargeModelOnASlowLink"},
 }, {
 	name: "a hung upload stays live", file: "core/gateway/drain.go",
-	original: "return member.idleTime < timeout", replacement: "return timeout > 0",
+	original: "return submission.idleTime < timeout", replacement: "return timeout > 0",
 	detectors: []string{"node/deadline.TestHungWorkstationHoldsTheUploadsForTheGracePeriodAndABatch"},
 }, {
 	name: "a slow upload is not live", file: "core/gateway/drain.go",

@@ -7,9 +7,9 @@ var lateRequestBugs = []bug{{
 	detectors: []string{"testing/simulation.TestUploadInTheLastSecondIsCreditedWheneverItsGatewayHasFailed"},
 }, {
 	name: "a due gateway ignores remote check-ins", file: "core/gateway/check_in.go",
-	original: "member := gateway.admit(",
+	original: "submission := gateway.admit(",
 	replacement: "if gateway.isDue() && gateway.Round.Directory.GetEligibleHospital(workstation) != " +
-		"int(gateway.Hospital) { return }; member := gateway.admit(",
+		"int(gateway.Hospital) { return }; submission := gateway.admit(",
 	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
 }, {
 	name: "a roster does not wait for a failover", file: "node/deadline/drain.go",

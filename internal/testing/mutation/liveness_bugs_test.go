@@ -48,7 +48,7 @@ var livenessBugs = []bug{{
 	detectors: []string{"ledger.TestImplicitViewEndsAfterItsVotersRestart"},
 }, {
 	name: "early notices seal an incomplete roster", file: "round/execute.go",
-	original: "state.IsNobodyMissing() &&", replacement: "",
+	original: "state.IsPhaseComplete() &&", replacement: "",
 	detectors: []string{"round.TestEarlyNoticesSealOnlyACompleteRoster"},
 }, {
 	name: "no bound on CBOR items", file: "wire/limits.go",

@@ -2,7 +2,7 @@ package mutation
 
 // remoteChainBugs cost the workstations of a failed validator their credit at another gateway.
 var remoteChainBugs = []bug{{
-	name: "remote slots are not rationed", file: "core/gateway/sealing.go",
+	name: "remote batches have no slot quota", file: "core/gateway/sealing.go",
 	original: "rule.freeSlotCount -= sealer.countReservedRemoteSlots()", replacement: "rule.freeSlotCount = 1000",
 	detectors: []string{"core/gateway.TestRemoteUploadsUpToTheDeadlineAreCredited"},
 }, {
