@@ -30,3 +30,18 @@ With the model and the rates scaled to 10 and 30 Mbit/s, the estimate was right 
 | Starts at the approved rate, if that is below the default | 0, 0 | 16, 16 |
 
 The approved rate is no floor, because a hospital whose link is slower than approved would then fill its queue and delay its votes.
+
+## Other results
+
+[A second failure during remote uploads](bug-second-failure-in-remote-uploads.md) lost credit in two ways, and one is open.
+A liar's workstation that uploads slowly at an honest validator has that validator named for the hold. This was only read, and the manual now says so.
+
+| Check | Result |
+|---|---|
+| 106 random runs on real processes: 4 to 13 validators, up to f of them killed, paused, silent, wiped or cut off, most near the upload deadline. Some had standbys that fail too, members, two mask layers, links of 3 to 30 Mbit/s, a period, hung workstations or a liar | The independent output checker passed 104, and `promisecheck` all of those that it saw. One failure is the slow link above. In the other, compilers saturated the cores, and five workstations first asked 3 s after the deadline |
+| Among them, garbage from a hospital whose validator is down, in two mask layers | No honest hospital was guilty |
+| 4 validators and 12 agents, with 7 pauses or kills of 4 to 32 s | All 96 credits of 8 rounds |
+| After the first two fixes, 1,477 random simulated schedules with up to f failures around a deadline, a third on rated links | No credit lost |
+
+The test of the stated close bound still had `grace_period` as its term G, and disagreed with the manual. No test covered the time of the last seal beside an upload that trickles.
+Two overload tests allowed the whole bound of 19 s, and now allow 15 s and 13 s.

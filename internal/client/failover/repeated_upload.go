@@ -48,3 +48,18 @@ func (operation *Operation) discardProvisionalRefusals() {
 	}
 	operation.discardRefusals()
 }
+
+// withdrawSilentUploads precedes a new attempt. It ends the incomplete uploads to other hospitals' gateways that are
+// silent or not ready. They may still receive, and the bounds allow for only one copy on the hospital's link.
+func (operation *Operation) withdrawSilentUploads(output *Output) {
+	if operation.request.DeliveryTime == 0 {
+		return
+	}
+	for _, open := range slices.Clone(operation.attempts) {
+		if !open.IsAtOwnGateway() && !open.isCommitted && open.isAbandoned && !open.silentSince.IsZero() {
+			operation.getCandidate(open.Gateway).state = candidateAttemptFailed
+			operation.removeAttempt(open)
+			output.Withdrawn = append(output.Withdrawn, open)
+		}
+	}
+}

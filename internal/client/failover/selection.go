@@ -167,6 +167,7 @@ func (operation *Operation) startReadyAttempts(now time.Time, order []*candidate
 				return
 			}
 		}
+		operation.withdrawSilentUploads(output)
 		attempt := operation.StartAttempt(now, ready.gateway)
 		output.Attempts = append(output.Attempts, attempt)
 		output.wakeBy(attempt.stallAt)

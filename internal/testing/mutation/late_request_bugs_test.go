@@ -19,4 +19,8 @@ var lateRequestBugs = []bug{{
 	name: "the last batch waits for a trickling upload", file: "core/gateway/drain.go",
 	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
 	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},
+}, {
+	name: "an upload to a failed remote gateway goes on", file: "client/failover/selection.go",
+	original: "operation.withdrawSilentUploads(output)", replacement: "",
+	detectors: []string{"testing/simulation.TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions"},
 }}

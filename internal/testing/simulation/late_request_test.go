@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/simulation"
 )
 
@@ -64,4 +65,47 @@ func TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline(t *testing.T) {
 	t.Parallel()
 	leads := []time.Duration{6 * time.Second, 5 * time.Second, time.Second}
 	sweepGatewayFailures(t, protocol.PhaseCheckIn, listSeconds(-13, 1, 2), leads)
+}
+
+// checkSecondFailure lets a hospital without a gateway send uploads that need 85 s on its link. The validator that
+// takes them has a fault of kind at delay after the deadline.
+func checkSecondFailure(t *testing.T, kind simulation.FaultKind, delay time.Duration) error {
+	const validatorCount, workstationCount = 7, 24
+	for second := 1; second < validatorCount; second++ {
+		schedule := simulation.NewSchedule(1, validatorCount)
+		schedule.UsesClientTimeouts = true
+		schedule.ParameterCount, schedule.BodyScale = 100_000, bodyScale
+		schedule.Settings.CheckInTimeout = membership.Duration(lateRequestTimeout)
+		schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
+		schedule.Hospitals[0] = simulation.Hospital{
+			WorkstationCount: workstationCount, UploadLeads: []time.Duration{time.Second},
+			ApprovedMbitPerSecond: 1, LinkBytesPerSecond: bodyScale * 125_000,
+		}
+		fault := simulation.Fault{
+			Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{0},
+			Duration: 3 * time.Minute,
+		}
+		secondFault := fault
+		secondFault.Kind, secondFault.Targets, secondFault.Delay = kind, []int{second}, lateRequestTimeout+delay
+		schedule.Faults = []simulation.Fault{fault, secondFault}
+		const expected = workstationCount + validatorCount - 1
+		if actual := runSchedule(t, schedule).Counts["receipts"]; actual != expected {
+			return fmt.Errorf("validator %d fails: %d receipts, expected %d", second, actual, expected)
+		}
+	}
+	return nil
+}
+
+func TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions(t *testing.T) {
+	t.Parallel()
+	if err := checkSecondFailure(t, simulation.FaultSendFailure, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRemoteUploadsAreRepeatedAfterALateSecondFailure(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the bounds allow for only one copy of a hospital's remote uploads", func() error {
+		return checkSecondFailure(t, simulation.FaultCrash, 70*time.Second)
+	})
 }
