@@ -79,7 +79,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md); a chain for each remote hospital, by [remote-chain.md](remote-chain.md) |
 | [One remote chain for each validator](remote-chain.md) | |
 | [When a model is downloaded a second time](model-downloads.md) | |
-| [The light gateway](light-gateway.md) | |
+| [The light gateway](light-gateway.md) | Its own sessions, by [one-session-type.md](one-session-type.md) |
 | [Member hospitals](member-hospitals.md) | |
 | [One pool of memory for all members](member-memory.md) | |
 | [The workstation's CPU from trained model to receipt](workstation-masking-cost.md) | Recognizing a repeat, by [clipping-and-noise.md](clipping-and-noise.md) |
@@ -150,6 +150,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model review of the commit path, fetches, stripes and pacing](review-of-the-critical-path.md) | |
 | [Suspicions about governance that break no promise](governance-suspicions.md) | |
 | [The size of the product](product-size.md) | |
+| [One session type for validators and light gateways](one-session-type.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md); unbounded decoding and handshakes, by [flood-budgets.md](flood-budgets.md); idle memory, by [update-spool.md](update-spool.md); the seed of `LocalDpMod`, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | `store.Memory` in the product, by [review-of-operator-paths.md](review-of-operator-paths.md) |
 | [The time of the tests](test-time.md) | The order of the race detector's runs, by [tests-in-virtual-time.md](tests-in-virtual-time.md) |
