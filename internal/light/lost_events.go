@@ -124,6 +124,7 @@ func (source readerSource) refuseLostCheckIn() {
 	workstation, isWorkstation := view.Directory.FindWorkstation(source.request.Key)
 	if roles.audit.hasDiscardedEvents && isWorkstation && !view.HasCompleted(protocol.PhaseCheckIn, workstation) {
 		source.request.Refuse(protocol.RefusalUnavailable,
-			"the validators no longer state the check-in of workstation %d for round %d", workstation, view.Domain.Round)
+			"the validators no longer state the check-in of workstation %d for round %d",
+			workstation, view.Domain.Round)
 	}
 }
