@@ -16,7 +16,8 @@ The cost is one roster that waits up to 10 s after a validator has failed in the
 The validators do not wait for a gateway that failed 20 s ago, and a workstation that had been training needed 3 s to find that out.
 It now probes its own gateways 9, 6 and 3 s before the deadline, unless its upload has begun, and a failure opens the circuit breaker.
 One probe is too few: a lost link shows only after 7.5 s, and a silent probe ends after 3 s. The selection of another gateway still takes up to about 0.7 s.
-Waiting for that at the validators would slow every close while one of them is down.
+On real processes, with two validators of 60 workstations each paused from the start and uploads until 1 s before the deadline, two runs lost 0 and 11 before, and none after.
+Waiting for the selection at the validators would slow every close while one of them is down.
 
 ## A healthy hospital on 3 Mbit/s missed its bound
 

@@ -5,13 +5,13 @@ import "time"
 // The validators wait for a gateway that has failed in the last 15 s of the uploads, so its workstations have the time
 // to notice that. They do not wait for an earlier failure, so a workstation that is still training must know of it
 // before it uploads. The probes of this file open that gateway's circuit breaker.
-const earlyProbeCount, earlyProbeInterval = 3, 3 * time.Second
+const firstProbeLead, earlyProbeInterval = 9 * time.Second, 3 * time.Second
 
 // ListEarlyProbeTimes returns the times after now at which the driver calls StartEarlyProbes, unless its upload has
 // begun. phaseEnd is the upload deadline.
 func ListEarlyProbeTimes(now, phaseEnd time.Time) (probeTimes []time.Time) {
-	for count := time.Duration(earlyProbeCount); count > 0; count-- {
-		if probeTime := phaseEnd.Add(-count * earlyProbeInterval); probeTime.After(now) {
+	for lead := firstProbeLead; lead > 0; lead -= earlyProbeInterval {
+		if probeTime := phaseEnd.Add(-lead); probeTime.After(now) {
 			probeTimes = append(probeTimes, probeTime)
 		}
 	}

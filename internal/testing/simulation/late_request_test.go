@@ -47,9 +47,9 @@ func sweepGatewayFailures(t *testing.T, phase protocol.Phase, offsets, leads []t
 	}
 }
 
-func listSeconds(first, last, step time.Duration) (durations []time.Duration) {
+func listSeconds(first, last, step int) (durations []time.Duration) {
 	for count := first; count <= last; count += step {
-		durations = append(durations, count*time.Second)
+		durations = append(durations, time.Duration(count)*time.Second)
 	}
 	return durations
 }

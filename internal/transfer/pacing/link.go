@@ -64,8 +64,8 @@ func (link *Link) SetValidatorCount(validatorCount int) {
 	link.validatorCount = validatorCount
 }
 
-// LimitInitialRate lowers the rate of each direction to rate, unless it is measured or rate is 0. A start at hundreds of
-// times the link's rate can leave the estimate far too low for the round (journal/trial-of-deadlines.md).
+// LimitInitialRate lowers the rate of each direction to rate, unless it is measured or rate is 0. A start far above
+// the link's rate can leave the estimate far too low for the round (journal/trial-of-deadlines.md).
 func (link *Link) LimitInitialRate(rate host.Rate) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
