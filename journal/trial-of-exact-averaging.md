@@ -43,7 +43,7 @@ With a `round_period`, a round ends at its deadline, so any restart in nearly th
 **The range of an F64 tensor.** Its elements share one unit, 2⁻⁶² of its limit. The diagonal of the last Hessian above spans 18 decades, so its smallest element was about one unit. That is within the printed bound.
 Element limits cannot help, because the first global values are zeros.
 
-**Unequal weights with two mask layers.** The scale falls until the heaviest hospital fits one batch, but founding assumes equal weights. These are the squared errors of heavy-tailed updates at half
+**Unequal weights with two mask layers.** The scale fell until the heaviest hospital fitted one batch, but founding assumes equal weights. These are the squared errors of heavy-tailed updates at half
 their levels, through the real roster and encoder, with 60 hospitals of equal size:
 
 | Tensor shapes | Workstations | One layer | Two layers | One hospital with twice the weight | With 4 times |
@@ -52,7 +52,7 @@ their levels, through the real roster and encoder, with 60 hospitals of equal si
 | DeiT-Tiny, 5.7 million | 24,000 | 0.43% | 0.58% | 2.2% | 8.3% |
 | ViT-B with ResNet-50, 98 million | 2,400 | 0.44% | 0.44% | 0.45% | 1.5% |
 
-Founding for the worst weights would refuse 60 hospitals of 40 with 100 million parameters. The fix is for a gateway to split its own hospital's batch by budget, which needs more slots at the deadline.
+Founding for the worst weights would refuse 60 hospitals of 40 with 100 million parameters. [Split batches](split-batches.md) now cover these cases.
 
 ## The norm proof with the larger batch budget
 

@@ -78,7 +78,8 @@ func (roles *roles) update() {
 func (roles *roles) openGateway() {
 	light := roles.light
 	view := roles.view
-	bound := view.GetDrainBounds().GetUploadBound(&view.Membership.Hospitals[view.Hospital])
+	bounds := view.GetDrainBounds().WithSplitCount(view.Roster.GetSplitCount())
+	bound := bounds.GetUploadBound(&view.Membership.Hospitals[view.Hospital])
 	roles.timer = &timer{host: light.Host, peers: light.peers, context: view.Context, phase: view.Phase, bound: bound}
 	if !light.hasOpenedGateway {
 		roles.timer.resumption.RecordRestart(light.Host.Now())

@@ -26,6 +26,7 @@ type DrainBounds struct {
 	updateBytes, shardBytes   int
 	// receiveTime is the time in which the slowest validator receives a shard from each hospital.
 	receiveTime time.Duration
+	splitCount  int
 }
 
 // NewDrainBounds returns the bounds of a round whose updates have updateLength elements.
@@ -46,6 +47,12 @@ func NewDrainBounds(hospitals []Hospital, settings *Settings, updateLength int) 
 	for index := range validators {
 		bounds.receiveTime = max(bounds.receiveTime, validators[index].computeLinkTime(activeCount, bounds.shardBytes))
 	}
+	return bounds
+}
+
+// WithSplitCount returns the bounds of a round in which the norm budgets of a hospital need up to 1+splitCount batches.
+func (bounds DrainBounds) WithSplitCount(splitCount int) DrainBounds {
+	bounds.splitCount = splitCount
 	return bounds
 }
 
@@ -70,9 +77,16 @@ func (bounds DrainBounds) GetRedraftTime(hospital *Hospital) time.Duration {
 	return 2 * time.Duration(min(maxFaultyWorkstationCount, hospital.Quota)) * bounds.evidenceTime
 }
 
-// GetUploadBound returns H(h), the bound of hospital after the upload deadline.
+// GetSplitTime returns the time of the further batches into which the norm budgets split the last one of hospital.
+// Each has a draft of its own.
+func (bounds DrainBounds) GetSplitTime(hospital *Hospital) time.Duration {
+	return time.Duration(bounds.splitCount) * (bounds.GetBatchTime(hospital) + 2*bounds.evidenceTime)
+}
+
+// GetUploadBound returns H(h), the bound of hospital after the upload deadline. The standby's repetition is split too.
 func (bounds DrainBounds) GetUploadBound(hospital *Hospital) time.Duration {
-	return bounds.gracePeriod + bounds.GetDeliveryTime(hospital) + bounds.GetRedraftTime(hospital)
+	return bounds.gracePeriod + bounds.GetDeliveryTime(hospital) + bounds.GetRedraftTime(hospital) +
+		2*bounds.GetSplitTime(hospital)
 }
 
 // GetRemoteUploadTime returns the time in which the link of hospital carries uploadCount updates.
@@ -91,7 +105,7 @@ func (bounds DrainBounds) GetCheckInBound(hospital *Hospital, workstationCount i
 
 // ComputeLongestHold returns the largest sum of one hospital's bounds in both phases.
 func ComputeLongestHold(hospitals []Hospital, settings *Settings, updateLength int) (holdTime time.Duration) {
-	bounds := NewDrainBounds(hospitals, settings, updateLength)
+	bounds := NewDrainBounds(hospitals, settings, updateLength).WithSplitCount(settings.GetMaxSplitCount())
 	for index := range hospitals {
 		hospital := &hospitals[index]
 		holdTime = max(holdTime, bounds.GetCheckInBound(hospital, hospital.Quota)+bounds.GetUploadBound(hospital))

@@ -7,8 +7,20 @@ import (
 	"tavora.example/fedledger/internal/secagg/layerproof"
 )
 
+// maxSplitCount keeps the scale for a hospital with 4 times the others' weight, which the default weight cap admits.
+const maxSplitCount = 3
+
+// GetMaxSplitCount returns the most batches beyond the first that the norm budgets of one hospital may need. Its own
+// gateway keeps another slot for a batch before the deadline, and one remote gateway can take all of them.
+func (settings *Settings) GetMaxSplitCount() int {
+	if settings.MaskLayerCount < 2 {
+		return 0
+	}
+	return max(0, min(maxSplitCount, settings.OwnBatchLimit-2, settings.RemoteBatchLimit-1))
+}
+
 // GetTwoLayerEncoding returns the encoding of a round with two mask layers and memberCount workstations of equal
-// weight, of which the largest hospital has hospitalSize. Only unequal weights make a round less precise.
+// weight, of which the largest hospital has hospitalSize. A roster keeps that scale within GetMaxSplitCount.
 func (study *Study) GetTwoLayerEncoding(memberCount, hospitalSize int) model.Encoding {
 	encoding := study.Settings.GetEncoding(nil, memberCount)
 	batchSize := min(hospitalSize, MaxBatchSize)

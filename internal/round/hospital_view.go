@@ -96,6 +96,7 @@ func (view *HospitalView) SetRoster(roster *Roster) {
 			roster.CheckIns[position] = &protocol.CheckIn{SampleCount: admission.SampleCount}
 		}
 	}
+	roster.includeSplitsOf(view.Hospital, len(admissions))
 	view.admissions = admissions
 	view.Roster = roster
 }

@@ -25,6 +25,7 @@ type Roster struct {
 	positions      map[uint32]int
 	hospitalCounts []int
 	budgets        model.Budgets
+	splitCount     int
 }
 
 // FindPosition returns the position of workstation in Members.

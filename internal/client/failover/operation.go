@@ -38,7 +38,8 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 	request.GracePeriod = time.Duration(settings.GracePeriod)
 	request.CheckInTimeout = time.Duration(settings.CheckInTimeout)
 	request.DeliveryTime = bounds.GetDeliveryTime(own)
-	request.MaxHoldTime = bounds.GetUploadBound(own) + settings.GetMaxOverloadPause()
+	request.MaxHoldTime = bounds.WithSplitCount(settings.GetMaxSplitCount()).GetUploadBound(own) +
+		settings.GetMaxOverloadPause()
 }
 
 // SetCheckInTimes is SetUploadTimes for a check-in.

@@ -59,7 +59,8 @@ func (batch *batch) cancel() {
 func (batch *batch) isWastingLink() bool {
 	sealer := batch.sealer
 	return batch.state == bundleDelivering && len(batch.delivery.payloads) == 0 && sealer.isLinkSlow() &&
-		slices.ContainsFunc(batch.submissions, sealer.isFinalized) && sealer.slots.countFreeSlots(batch.hospital) > 2
+		slices.ContainsFunc(batch.submissions, sealer.isFinalized) &&
+		sealer.slots.countFreeSlots(batch.hospital) > 2+sealer.Roster.GetSplitCount()
 }
 
 func (gateway *Gateway) newFetcher() *repair.Fetcher {

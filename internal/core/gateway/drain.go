@@ -130,7 +130,8 @@ func (environment *environment) computeLastSealTime() time.Time {
 	}
 	hospital := &environment.Round.Membership.Hospitals[environment.Hospital]
 	bounds := environment.bounds
-	reserve := bounds.GetBatchTime(hospital) + bounds.GetRedraftTime(hospital) + environment.getGracePeriod()/2
+	reserve := bounds.GetBatchTime(hospital) + bounds.GetSplitTime(hospital) + bounds.GetRedraftTime(hospital) +
+		environment.getGracePeriod()/2
 	return start.Add(environment.Timer.GetBound() - reserve)
 }
 

@@ -14,6 +14,8 @@ type environment struct {
 	Config
 	bounds   membership.DrainBounds
 	isClosed bool
+	// batchEstimates caches the results of countRequiredBatches.
+	batchEstimates map[identity.HospitalIndex]batchEstimate
 }
 
 func (environment *environment) isDue() bool { return !environment.Timer.GetDueTime().IsZero() }

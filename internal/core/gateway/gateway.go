@@ -35,7 +35,10 @@ type Gateway struct {
 
 // New returns the gateway of config.Phase.
 func New(config Config) *Gateway {
-	shared := &environment{Config: config, bounds: config.Round.GetDrainBounds()}
+	shared := &environment{
+		Config: config, bounds: config.Round.GetDrainBounds().WithSplitCount(config.Roster.GetSplitCount()),
+		batchEstimates: map[identity.HospitalIndex]batchEstimate{},
+	}
 	submissions := &submissionList{
 		environment: shared, byWorkstation: map[uint32][]*Submission{}, failureCounts: map[uint32]int{},
 		hasLateUpload: map[uint32]bool{},

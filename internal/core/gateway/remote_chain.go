@@ -4,14 +4,12 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/secagg/layerproof"
 )
 
 // The workstations of all remote hospitals share one chain, which has a slot quota like that of the own hospital.
 // So no pattern of arrivals exhausts it before the deadline. This file keeps faulty hospitals from invalidating the
-// others' batches without limit, and splits the batches of a round with two mask layers (journal/remote-chain.md).
+// others' batches without limit (journal/remote-chain.md).
 
 // suspicion is the costliest failure that the workstations of a remote hospital have caused in a phase.
 type suspicion uint8
@@ -66,7 +64,7 @@ func (slots *slotCounter) isExcluded(submission *Submission) bool {
 	return spareCount < slots.Round.Committee.GetThreshold()
 }
 
-// selectRemoteSubmissions returns those of ready, which is not empty, that the next remote batch takes.
+// selectRemoteSubmissions returns those of ready, which is not empty, that the next remote batch may take.
 func (sealer *sealer) selectRemoteSubmissions(ready []*Submission) []*Submission {
 	failures := &sealer.bundles.remote
 	isSuspect := func(submission *Submission) bool { return failures.suspicions[submission.home] != suspicionNone }
@@ -77,53 +75,7 @@ func (sealer *sealer) selectRemoteSubmissions(ready []*Submission) []*Submission
 			ready = others
 		}
 	}
-	if !sealer.Roster.HasTwoLayers() {
-		return ready
-	}
-	var selected []*Submission
-	var totalBudget uint64
-	for _, submission := range ready {
-		position, _ := sealer.Roster.FindPosition(submission.workstation)
-		if budget := sealer.Roster.GetMemberBudget(position); totalBudget+budget <= layerproof.MaxBatchBudget {
-			totalBudget += budget
-			selected = append(selected, submission)
-		}
-	}
-	return selected
-}
-
-// remoteBatchEstimate caches the number of batches that missingCount remote workstations need.
-type remoteBatchEstimate struct{ missingCount, batchCount int }
-
-// countReservedRemoteSlots returns how many remote slots besides the last one are kept for the deadline: one for the
-// suspects, and with two mask layers those that the budgets of all missing remote workstations would fill.
-func (sealer *sealer) countReservedRemoteSlots() int {
-	if !sealer.Roster.HasTwoLayers() {
-		return 1
-	}
-	estimate := &sealer.remoteBatches
-	if missingCount := sealer.countMissing(identity.RemoteHospitals); missingCount != estimate.missingCount {
-		*estimate = remoteBatchEstimate{missingCount, sealer.countBatchesOfMissingSubmissions()}
-	}
-	return estimate.batchCount
-}
-
-func (sealer *sealer) countBatchesOfMissingSubmissions() int {
-	batchCount := 1
-	var totalBudget uint64
-	for position, submission := range sealer.Roster.Members {
-		if !sealer.mayFailOver(submission.Hospital) ||
-			sealer.Progress.HasCompleted(protocol.PhaseSubmit, submission.Workstation) {
-			continue
-		}
-		budget := sealer.Roster.GetMemberBudget(position)
-		totalBudget += budget
-		if totalBudget > layerproof.MaxBatchBudget {
-			batchCount++
-			totalBudget = budget
-		}
-	}
-	return batchCount
+	return ready
 }
 
 // mayFailOver reports whether the gateway takes the workstations of hospital as remote ones.

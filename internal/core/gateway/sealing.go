@@ -24,8 +24,7 @@ type sealer struct {
 	newContent    func(*sealer, *bundle) content
 	maxBundleSize int
 	// hintedCount is the number of check-ins that were delivered with hints.
-	hintedCount   int
-	remoteBatches remoteBatchEstimate
+	hintedCount int
 }
 
 func (sealer *sealer) sealReadySubmissions() {
@@ -57,6 +56,14 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	if rule.maxSize < sealer.maxBundleSize && (rule.freeSlotCount == 1 || !sealer.hasTimeForPartialBatch()) {
 		rule.maxSize = sealer.maxBundleSize
 	}
+	ready = selectFewestFailures(ready)
+	if sealer.isRemote(hospital) && sealer.Phase == protocol.PhaseSubmit {
+		ready = sealer.selectRemoteSubmissions(ready)
+	}
+	if fitting := sealer.selectWithinBudget(ready); len(fitting) < len(ready) {
+		ready = fitting
+		rule.maxSize = min(rule.maxSize, len(fitting)) // The batch is full.
+	}
 	sealTime, isScheduled := rule.computeSealTime(waiting)
 	if !isScheduled {
 		return false
@@ -67,10 +74,6 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	if now := sealer.Host.Now(); sealTime.After(now) {
 		sealer.RequestUpdate(sealTime.Sub(now))
 		return false
-	}
-	ready = selectFewestFailures(ready)
-	if sealer.isRemote(hospital) && sealer.Phase == protocol.PhaseSubmit {
-		ready = sealer.selectRemoteSubmissions(ready)
 	}
 	sealer.sealSubmissions(hospital, ready[:min(len(ready), rule.maxSize)])
 	return true
@@ -124,9 +127,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	if sealer.Phase != protocol.PhaseSubmit {
 		return rule
 	}
-	if sealer.isRemote(hospital) {
-		rule.freeSlotCount -= sealer.countReservedRemoteSlots()
-	}
+	rule.freeSlotCount -= sealer.countReservedSlots(hospital)
 	rule.maxSize = sealer.Round.Membership.Settings.MaxBatchSize
 	sendRate := sealer.Host.GetLinkRates().Send
 	rule.sendTime = computeSendTime(sealer.Round, sendRate)
@@ -147,7 +148,8 @@ func (sealer *sealer) estimateReceiptDelay(hospital identity.HospitalIndex) time
 	rule.freeSlotCount-- // Another batch may take a slot during this upload.
 	sealTime := getEarlier(deadline, getLater(now.Add(rule.interval), rule.computeAccrualTime(now)))
 	// The batch may follow another one on the link, which may not be measured yet or may just have become slower.
-	batchTime := max(rule.batchTime, sealer.bounds.GetBatchTime(&sealer.Round.Membership.Hospitals[sealer.Hospital]))
+	own := &sealer.Round.Membership.Hospitals[sealer.Hospital]
+	batchTime := max(rule.batchTime, sealer.bounds.GetBatchTime(own))
 	return max(0, sealTime.Sub(now)) + 2*(batchTime+sealer.Round.GetEvidenceTime()) +
-		sealer.TimeoutFactor.Scale(receiptMargin)
+		sealer.bounds.GetSplitTime(own) + sealer.TimeoutFactor.Scale(receiptMargin)
 }

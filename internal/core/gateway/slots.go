@@ -112,7 +112,7 @@ func (slots *slotCounter) chargeDelivery(hospital identity.HospitalIndex, subjec
 // countFreeSlots returns how many more bundles of hospital the validators would acknowledge.
 func (slots *slotCounter) countFreeSlots(hospital identity.HospitalIndex) int {
 	account := slots.getAccount(hospital)
-	if slots.isExhausted[account] {
+	if slots.isExhausted[account] || slots.isReplacingSplitBatch(hospital) {
 		return 0
 	}
 	usage := account.NewUsage(slots.Round)
@@ -145,13 +145,24 @@ func (slots *slotCounter) countEarlierSlots(account Account) int {
 		return count
 	}
 	count := slots.Peers.CountUsedSlots(slots.Round.Committee, slots.Round.Domain.Round, slots.Phase, account.IsRemote)
-	hospital := &slots.Round.Membership.Hospitals[slots.Hospital]
-	if hospital.IsMember && !hospital.Standby.IsEnrolled() {
+	if slots.isOnlyGateway() {
 		// These workstations have no other gateway. If the restart has interrupted the last bundle, validators need no
 		// further slot for an equal one, or for a batch that replaces it.
-		return min(count, max(0, slots.getSlotLimit(account)-1))
+		return min(count, max(0, slots.getSlotLimit(account)-slots.countRequiredBatches(slots.Hospital)))
 	}
 	return count
+}
+
+func (slots *slotCounter) isOnlyGateway() bool {
+	hospital := &slots.Round.Membership.Hospitals[slots.Hospital]
+	return hospital.IsMember && !hospital.Standby.IsEnrolled()
+}
+
+// isReplacingSplitBatch reports whether a bundle in progress may replace batches that a restart has interrupted. The
+// validators return their slots, which the next part needs, only when the ledger accepts it.
+func (slots *slotCounter) isReplacingSplitBatch(hospital identity.HospitalIndex) bool {
+	return slots.Roster.GetSplitCount() > 0 && slots.isOnlyGateway() && slots.bundles.hasBundleInProgress(hospital) &&
+		slots.countEarlierSlots(slots.getAccount(hospital)) > 0
 }
 
 // hasSlotFor reports whether a new submission of hospital may expect a slot.

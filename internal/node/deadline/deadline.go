@@ -88,7 +88,7 @@ func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.T
 	return &Timer{
 		host: host, store: records, ledger: ledger, peers: table, state: state,
 		phase: state.Phase, createdAt: host.Now(), updatedAt: host.Now(), saveInterval: minSaveInterval,
-		bounds:    state.GetDrainBounds(),
+		bounds:    state.GetDrainBounds().WithSplitCount(state.Roster.GetSplitCount()),
 		mustAbort: state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
 	}
 }

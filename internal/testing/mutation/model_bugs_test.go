@@ -23,7 +23,7 @@ var modelBugs = []bug{{
 	detectors: []string{"model.TestSumsOfDigitsShowOnlyTheirTotal"},
 }, {
 	name: "two mask layers keep a scale that no batch can carry", file: "round/budgets.go",
-	original: "limit < roster.ScaleLimit", replacement: "limit > roster.ScaleLimit",
+	original: "wholeLimit = min(wholeLimit, limit)", replacement: "wholeLimit = limit",
 	detectors: []string{"round.TestHeaviestBatchOfEachHospitalFitsTheNormProof"},
 }, {
 	name: "rounding to nearest", file: "model/rounding.go",

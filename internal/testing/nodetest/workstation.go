@@ -2,6 +2,7 @@ package nodetest
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,8 @@ type Workstation struct {
 	ID   uint32
 	Key  *identity.PrivateKey
 	Home *Validator
+	// SampleCount, if not 0, replaces the constant of that name in each check-in.
+	SampleCount uint32
 	// NormLevels is sent with each upload, to any gateway.
 	NormLevels model.NormLevels
 	// IsRepeated and IsClipped are those of protocol.Request.
@@ -58,7 +61,8 @@ func (workstation *Workstation) Prepare(validator *Validator) {
 		workstation.Opening,
 		workstation.Enrollment)
 	cluster.RequireNoError(err)
-	workstation.CheckIn, err = workstation.Participation.MakeCheckIn(workstation.NewSecretSource(), SampleCount)
+	workstation.CheckIn, err = workstation.Participation.MakeCheckIn(workstation.NewSecretSource(),
+		cmp.Or(workstation.SampleCount, SampleCount))
 	cluster.RequireNoError(err)
 }
 

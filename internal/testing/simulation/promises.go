@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -110,9 +111,27 @@ func (world *world) computeHolds() (checkIn, upload time.Duration) {
 	batchTime := updateTime * time.Duration(shardCount) / time.Duration(identity.GetThreshold(current.hospitalCount))
 	layered := membership.Settings{MaskLayerCount: current.opening.MaskLayerCount}
 	gracePeriod := time.Duration(schedule.Settings.GracePeriod)
-	return gracePeriod + 3*minBatchTime, gracePeriod + 3*max(minBatchTime, batchTime) +
-		2*maxFaultyColleagueCount*layered.GetEvidenceTime(world.getUpdateLength()) +
-		time.Duration(workstationCount)*updateTime
+	batchTime = max(minBatchTime, batchTime)
+	draftTime := 2 * layered.GetEvidenceTime(world.getUpdateLength())
+	return gracePeriod + 3*minBatchTime, gracePeriod + 3*batchTime + maxFaultyColleagueCount*draftTime +
+		2*time.Duration(world.countSplits())*(batchTime+draftTime) + time.Duration(workstationCount)*updateTime
+}
+
+// countSplits returns the term S of H: 0 if the weights of each hospital fit one batch, and otherwise its maximum.
+func (world *world) countSplits() int {
+	const maxSplitCount = 3
+	current := world.history.getCurrentRound()
+	if current.roster == nil {
+		return 0
+	}
+	weights := map[string]uint64{}
+	for _, member := range world.workstations {
+		weights[member.home.name] += uint64(max(current.getWeight(member), current.roster.WeightFloor))
+		if weights[member.home.name]*current.roster.ScaleLimit > layerproof.MaxBatchBudget*current.roster.TotalWeight {
+			return maxSplitCount
+		}
+	}
+	return 0
 }
 
 // getLedgerBytes bounds the size of the coalition's payloads with their signatures and references.
