@@ -28,9 +28,6 @@ import (
 // finalOutcomeTimeout ends the calls of workstations that stay cut off from a quorum, and so never learn an outcome.
 const finalOutcomeTimeout = 30 * time.Second
 
-// minReserveBytes is about what one workstation allocates in a round besides its update.
-const minReserveBytes = 2 << 20
-
 // Options describes the workstations of this machine.
 type Options struct {
 	Scenario     *scenario.Scenario
@@ -52,6 +49,8 @@ type Fleet struct {
 	admission     *admission
 	remoteLimiter *remoteLimiter
 	progress      *monitor.Monitor
+	// downloaders is indexed by hospital.
+	downloaders map[int]*downloader
 	// group holds the workstations' loops, and the faulty exchanges that must not delay their next round.
 	group *errgroup.Group
 	// roundContexts holds, by round, a context that ends when the next round opens.
@@ -78,17 +77,13 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{Options: options, remoteLimiter: newRemoteLimiter(remoteLimit, options.Logger)}
+	fleet.downloaders = newDownloaders(options.Workstations)
 	bufferLength := options.Scenario.ParameterCount
 	if options.Scenario.MayHaveTwoLayers() {
 		bufferLength *= 3
 	}
 	fleet.admission = newAdmission(computeCapacity(options.MemoryLimitBytes, bufferLength), fleet.countUploaders)
-	// A real workstation has its own machine, on which the update's memory is resident from training.
-	updateBytes := int64(bufferLength) * field.ElementSize
-	// The admission lets a whole hospital in, even one that exceeds its capacity.
-	heldCount := max(fleet.admission.capacity, slices.Max(options.Scenario.Hospitals))
-	heap.Reserve(min(int64(heldCount*9/8)*updateBytes,
-		int64(len(options.Workstations)+2)*max(updateBytes, minReserveBytes)))
+	heap.Reserve(fleet.computeReserveBytes(bufferLength))
 	for _, identity := range options.Workstations {
 		member, err := newMember(fleet, genesis, identity)
 		if err != nil {
@@ -99,12 +94,18 @@ func New(options Options) (*Fleet, error) {
 	return fleet, nil
 }
 
+// computeReserveBytes returns the size of the updates that can be in memory at once. A real workstation has its own
+// machine, on which that memory is resident from training.
+func (fleet *Fleet) computeReserveBytes(bufferLength int) int64 {
+	// The admission lets a whole hospital in, even one that exceeds its capacity.
+	heldCount := max(fleet.admission.capacity, slices.Max(fleet.Scenario.Hospitals))
+	return int64(min(heldCount*9/8, len(fleet.Workstations)+2)) * int64(bufferLength) * field.ElementSize
+}
+
 // Close ends all connections.
 func (fleet *Fleet) Close() {
 	for _, member := range fleet.members {
-		if member.client != nil {
-			member.client.Close()
-		}
+		member.client.Close()
 	}
 }
 

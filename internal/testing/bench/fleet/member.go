@@ -178,6 +178,9 @@ func (current *turn) finish(receipt *workstation.Receipt, err error) {
 	case receipt != nil:
 		event.Outcome, event.Entry, event.Proof = record.OutcomeFinalized, receipt.Entry, receipt.Proof
 		event.VerifiedAt = record.GetUnixSeconds(time.Now())
+		if current.number == current.fleet.Scenario.RoundCount {
+			current.fleet.downloaders[current.Hospital].offer(current.member)
+		}
 	case err != nil && current.fault == scenario.NoFault:
 		event.Outcome = err.Error()
 	case err != nil:

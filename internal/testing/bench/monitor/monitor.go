@@ -155,6 +155,18 @@ func (monitor *Monitor) WaitUntilServed(
 	})
 }
 
+// WaitForClose waits until ctx ends, or each local validator that isExempt does not excuse serves the result of round,
+// with or without its verdicts. outages are those of an external validator.
+func (monitor *Monitor) WaitForClose(
+	ctx context.Context, round int, isExempt func(validator int, outages []record.Fault) bool,
+) {
+	_ = monitor.waitUntil(ctx, func() bool { // Its only error is that of ctx.
+		return !slices.ContainsFunc(monitor.watchers, func(watcher *watcher) bool {
+			return !watcher.IsReference && !watcher.isServing(round) && !isExempt(watcher.Index, watcher.outages)
+		})
+	})
+}
+
 // notifyWaiters needs the mutex.
 func (monitor *Monitor) notifyWaiters() {
 	close(monitor.changed)

@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
@@ -120,6 +121,14 @@ func (watcher *watcher) getAccountingRound() int {
 	watcher.monitor.mutex.Lock()
 	defer watcher.monitor.mutex.Unlock()
 	return max(watcher.servedRound+1, watcher.monitor.position.Round-1)
+}
+
+// isServing reports whether the validator serves the result of round. It needs the monitor's mutex.
+func (watcher *watcher) isServing(round int) bool {
+	return watcher.servedRound >= round || watcher.lastStatus != nil &&
+		slices.ContainsFunc(watcher.lastStatus.Rounds, func(statistics protocol.RoundStatistics) bool {
+			return int(statistics.Round) == round && !statistics.ServedAt.IsZero()
+		})
 }
 
 func (watcher *watcher) isDown() bool {

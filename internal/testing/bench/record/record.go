@@ -30,8 +30,6 @@ type Part struct {
 	Standbys []*Validator `json:"standbys,omitempty"`
 	// Members has the same record for the gateway of each member.
 	Members []*Validator `json:"members,omitempty"`
-	// ModelDownloadSeconds is the result of Fleet.MeasureModelDownload.
-	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
 	// Runner holds the usage of the process that simulates the workstations, by round.
 	Runner map[int]*Usage `json:"runner"`
 	// PeakMemoryBytes holds the largest resident size of the runner and its validators together, by round.
@@ -66,8 +64,9 @@ type Event struct {
 	Outcome     string `json:"outcome"`
 	Entry       string `json:"entry,omitempty"`
 	Proof       string `json:"proof,omitempty"`
-	// VerifiedAt is in Unix seconds.
-	VerifiedAt float64 `json:"verified_at,omitempty"`
+	// VerifiedAt and ModelVerifiedAt are the Unix seconds at which the receipt and the next model were verified.
+	VerifiedAt      float64 `json:"verified_at,omitempty"`
+	ModelVerifiedAt float64 `json:"model_verified_at,omitempty"`
 	// SettledOutcome is what a firewalled workstation without a receipt learned after the round.
 	SettledOutcome string `json:"settled_outcome,omitempty"`
 }

@@ -39,6 +39,7 @@ func (run *mergedRun) checkRun(report *Report) error {
 		if len(round.UnfinishedValidators) > 0 {
 			check.addProblem("healthy validators %v never served round %d", round.UnfinishedValidators, round.Round)
 		}
+		check.checkModels(round)
 		check.checkResult(round, check.checkCredits(round))
 	}
 	if limit := run.scenario.Expect.MaxUncredited; limit != nil && len(check.uncredited) > *limit {

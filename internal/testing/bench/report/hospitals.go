@@ -21,7 +21,7 @@ func (run *mergedRun) buildHospitalTimes(round int, times *roundTimes, lastRecei
 	for hospital, verifiedAt := range lastReceipts {
 		hospitals[hospital][receiptEvent] = verifiedAt - record.GetUnixSeconds(times.openedAt)
 	}
-	for _, validator := range run.validators {
+	for _, validator := range slices.Concat(run.validators, run.members) {
 		for _, event := range record.RoundEvents {
 			if instant := event.GetTime(getLastObservation(validator, round)); !instant.IsZero() {
 				hospitals[validator.Index][event.Name] = getSecondsBetween(times.openedAt, instant)

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/bench/record"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
@@ -52,14 +54,19 @@ type Round struct {
 	ReceiptP99Seconds  float64         `json:"receipt_p99_s"`
 	Timeline           []Milestone     `json:"timeline"`
 	Hospitals          []HospitalTimes `json:"hospitals"`
+	Waits              []protocol.Wait `json:"waits,omitempty"`
 	// StealSeconds has the order of Report.Machines.
 	StealSeconds []float64 `json:"steal_s"`
 
-	ModelDownloadSeconds float64 `json:"model_download_s,omitempty"`
-	StandbyModelSeconds  float64 `json:"standby_model_s,omitempty"`
-	MaxMemberCPUSeconds  float64 `json:"max_member_cpu_s,omitempty"`
-	MaxMemberRSSBytes    int64   `json:"max_member_rss_bytes,omitempty"`
-	MaxStandbyRSSBytes   int64   `json:"max_standby_rss_bytes,omitempty"`
+	ModelDownloadSeconds float64 `json:"model_download_s"`
+	CycleSeconds         float64 `json:"cycle_s,omitempty"`
+	// HospitalsWithoutModel are healthy and credited, but did not verify the next model.
+	HospitalsWithoutModel []int `json:"hospitals_without_model,omitempty"`
+
+	StandbyModelSeconds float64 `json:"standby_model_s,omitempty"`
+	MaxMemberCPUSeconds float64 `json:"max_member_cpu_s,omitempty"`
+	MaxMemberRSSBytes   int64   `json:"max_member_rss_bytes,omitempty"`
+	MaxStandbyRSSBytes  int64   `json:"max_standby_rss_bytes,omitempty"`
 
 	MaskLayerCount        int     `json:"mask_layer_count"`
 	OverlapsInvestigation bool    `json:"overlaps_investigation"`
@@ -103,6 +110,7 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 		FaultyValidators:     times.faultyValidators,
 		UnfinishedValidators: times.unfinishedValidators,
 		Timeline:             times.buildTimeline(),
+		Waits:                times.listLongestWaits(),
 		CheckInSeconds:       times.computeCheckInSeconds(),
 	}
 	var latencies, receiptOffsets []float64
@@ -138,8 +146,8 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	run.addInvestigation(&round, times)
 	run.addMembers(&round, times)
 	run.addStandbys(&round, times)
-	if number == run.scenario.RoundCount {
-		round.ModelDownloadSeconds = run.computeModelDownloadSeconds()
+	if number == run.scenario.RoundCount && round.Outcome == auditlog.OutcomePublished {
+		run.addCycle(&round, times)
 	}
 	return round, nil
 }
@@ -193,8 +201,8 @@ func (report *Report) PrintSummary(output io.Writer) {
 		maxStealSeconds := slices.Max(round.StealSeconds)
 		printLine("  median_round_s=%.2f max_steal_s=%.2f (machine %d)",
 			round.MedianRoundSeconds, maxStealSeconds, slices.Index(round.StealSeconds, maxStealSeconds))
-		if round.ModelDownloadSeconds > 0 {
-			printLine("  model_download_s=%.2f", round.ModelDownloadSeconds)
+		if round.CycleSeconds > 0 {
+			printLine("  model_download_s=%.2f cycle_s=%.2f", round.ModelDownloadSeconds, round.CycleSeconds)
 		}
 		if round.StandbyModelSeconds > 0 {
 			printLine("  standby_model_s=%.2f faulty_standbys=%v; MB: max_standby=%.0f",

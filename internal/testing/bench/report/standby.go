@@ -40,17 +40,6 @@ func (run *mergedRun) addMembers(round *Round, times *roundTimes) {
 	}
 }
 
-// computeModelDownloadSeconds returns the time of the slowest machine, or 0 if one has none.
-func (run *mergedRun) computeModelDownloadSeconds() (seconds float64) {
-	for _, part := range run.parts {
-		if part.ModelDownloadSeconds == 0 {
-			return 0
-		}
-		seconds = max(seconds, part.ModelDownloadSeconds)
-	}
-	return seconds
-}
-
 // listFaults returns the history of each of processes that had a fault.
 func listFaults(processes []*record.Validator) (histories []ValidatorFaults) {
 	for _, process := range processes {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -156,6 +157,22 @@ func getSecondsBetween(start, end time.Time) float64 {
 		return 0
 	}
 	return end.Sub(start).Seconds()
+}
+
+// listLongestWaits returns, for each step, the longest wait that a healthy validator reports. The longest is first.
+func (times *roundTimes) listLongestWaits() (waits []protocol.Wait) {
+	for _, round := range times.healthy {
+		waits = append(waits, round.Waits...)
+	}
+	slices.SortStableFunc(waits, func(first, second protocol.Wait) int {
+		return cmp.Compare(second.Duration, first.Duration)
+	})
+	isListed := map[protocol.Step]bool{}
+	return slices.DeleteFunc(waits, func(wait protocol.Wait) bool {
+		isDuplicate := isListed[wait.Step]
+		isListed[wait.Step] = true
+		return isDuplicate
+	})
 }
 
 // Milestone gives the times of one event on the healthy validators, in seconds from the round's opening.

@@ -1,16 +1,12 @@
 package runner
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
-	"time"
 
 	"tavora.example/fedledger/internal/cli/localcluster"
-	"tavora.example/fedledger/internal/testing/bench/fleet"
-	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
@@ -20,8 +16,6 @@ const (
 	standbyPortOffset = 1000
 	// referenceCount allows for one followed validator that lags, or that fails as the leader.
 	referenceCount = 2
-	// downloadDelay lets the other machines finish the last round before the model download loads their links.
-	downloadDelay = 2 * time.Second
 )
 
 // completeAddresses returns the address of each hospital of input, followed by that of each standby gateway. Given only
@@ -115,11 +109,4 @@ func (source *plan) separateLightGateways(part *record.Part) {
 			part.Validators = append(part.Validators, process)
 		}
 	}
-}
-
-func (site *site) measureModelDownload(ctx context.Context, workstations *fleet.Fleet) time.Duration {
-	if len(site.hospitals) < len(site.plan.scenario.Hospitals) {
-		_ = monitor.Sleep(ctx, downloadDelay) // The download ends with ctx too.
-	}
-	return workstations.MeasureModelDownload(ctx)
 }

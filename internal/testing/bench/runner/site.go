@@ -126,6 +126,7 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) *
 	var monitoring sync.WaitGroup
 	monitoring.Go(func() { progress.Run(monitorContext) })
 	exporters := startExporters(ctx, site.plan, site.hospitals, site.store)
+	downloads := site.startDownloads(ctx, workstations, progress)
 	runError := site.runRounds(ctx, workstations, progress, part)
 	stopMonitor()
 	monitoring.Wait()
@@ -133,8 +134,10 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) *
 	faultError := site.addFaults(part)
 	site.plan.separateLightGateways(part)
 	if runError == nil {
-		part.ModelDownloadSeconds = site.measureModelDownload(ctx, workstations).Seconds()
+		downloads.waitForHealthyHospitals(ctx, part)
 	}
+	downloads.stop()
+	workstations.AddModelTimes(part.Events)
 	ctx, cancel := context.WithTimeout(ctx, site.plan.computeStallTimeout())
 	defer cancel()
 	var exportError error
