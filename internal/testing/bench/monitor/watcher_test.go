@@ -27,3 +27,16 @@ func TestEgressAfterTheNextRosterCountsTowardTheNextRound(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseEndsBeforeTheVerdicts(t *testing.T) {
+	watcher := New([]Target{{}}, time.Now()).watchers[0]
+	for _, servedAt := range []time.Time{{}, time.Now()} {
+		watcher.recordStatus(&protocol.Status{
+			Round: 2, Phase: protocol.PhaseCheckIn,
+			Rounds: []protocol.RoundStatistics{{Round: 1, IsInvestigated: true, ServedAt: servedAt}},
+		})
+		if actual := watcher.isServing(1); actual == servedAt.IsZero() {
+			t.Errorf("isServing is %t with ServedAt %v", actual, servedAt)
+		}
+	}
+}

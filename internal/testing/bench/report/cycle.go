@@ -13,7 +13,7 @@ const modelEvent = "model"
 
 // addCycle sets model_download_s and cycle_s, unless a healthy hospital with a receipt lacks the next model.
 func (run *mergedRun) addCycle(round *Round, times *roundTimes) {
-	// Each machine downloads once for a hospital, so the other workstations have 0.
+	// One workstation of each hospital downloads, and the others have 0.
 	verifiedTimes := map[int]float64{}
 	for _, workstation := range run.workstations {
 		line := run.history[credit{round.Round, workstation.Index}]

@@ -7,7 +7,8 @@
 //   - validators/INDEX/: checkpoint, entries.jsonl and aggregate-ROUND.bin, from the public API of each validator
 //     that is up at the end and never lied.
 //   - history.jsonl: Each workstation's outcome in each round, with entry, proof, ready_at and verified_at if it is
-//     finalized, and otherwise with settled_outcome behind a firewall.
+//     finalized, and otherwise with settled_outcome behind a firewall. In the last round, each hospital's first
+//     workstation with a receipt also has model_verified_at.
 //   - report.json: value_bits (the most, from 2 to 11, that keep each update within its norm budget), the machines,
 //     the commit, each fault's period and action counts, and rounds.
 //   - logs/: The validators' logs, and the workstations' failed attempts.
@@ -29,8 +30,12 @@
 //   - median_round_s: The same with the median hospital's latest receipt, and the median validator's close.
 //   - steal_s: For each of machines, the time in which its cores waited for the hypervisor.
 //   - unfinished_validators: Healthy ones that never served the result. The times leave them out, and the run fails.
-//   - model_download_s: In the last round, and not part of round_s: the time in which all credited workstations
-//     download the next model at once, after the run.
+//   - model_download_s: In the last round, if it is published: from the end of close_s until one credited workstation
+//     of each healthy hospital has verified the next model. Each starts once its machine's healthy validators serve
+//     the result; its gateway may have started earlier. It is 0 in other rounds.
+//   - cycle_s: In that round, round_s plus model_download_s.
+//   - hospitals_without_model: Healthy ones with a receipt and without the next model. There is then no cycle_s, and
+//     the run fails unless the hospital has a verdict or a later fault.
 //   - standby_model_s, max_standby_rss_bytes: The longest time from the result until a standby without a fault holds
 //     the next model; the peak memory of one.
 //   - receipt_p50_s, receipt_p99_s: ready_at to verified_at.
@@ -38,7 +43,8 @@
 //   - investigation_s: From this round's result until each healthy validator has its verdicts. "settings":
 //     {"mask_layer_count": 2, "investigation_interval": 1} investigates every round.
 //   - timeline, hospitals: The earliest, median and latest time of each event on healthy validators, from the
-//     opening; those times for each hospital.
+//     opening; those times for each hospital, members included.
+//   - waits: For each step, the longest wait that a healthy validator reports, and the hospital that caused it.
 //   - max_validator_cpu_s, runner_cpu_s, total_cpu_s: A validator's work counts toward a round until it serves the
 //     result. The total includes the runner, but not partition proxies.
 //   - max_validator_rss_bytes, max_runner_rss_bytes: The kernel's peak for the round.

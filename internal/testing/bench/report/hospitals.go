@@ -8,7 +8,7 @@ import (
 )
 
 // HospitalTimes holds the seconds from a round's opening to one hospital's events, by the names of the timeline.
-// "receipt" is the latest receipt of its workstations without a fault.
+// "receipt" is the latest receipt of its workstations without a fault, and "model" is its model_verified_at.
 type HospitalTimes map[string]float64
 
 const receiptEvent = "receipt"

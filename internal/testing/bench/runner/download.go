@@ -61,8 +61,9 @@ func (downloads *modelDownloads) waitForClose(ctx context.Context) {
 // waitForHealthyHospitals waits for the hospitals of part that had no fault in the last round.
 func (downloads *modelDownloads) waitForHealthyHospitals(ctx context.Context, part *record.Part) {
 	downloads.skipClose()
-	input := downloads.site.plan.scenario
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(downloads.site.StallTimeout, downloads.site.plan.computeStallTimeout()))
+	site := downloads.site
+	input := site.plan.scenario
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(site.StallTimeout, site.plan.computeStallTimeout()))
 	defer cancel()
 	openedAt, endedAt := downloads.getOpeningTime(input.RoundCount), downloads.getOpeningTime(input.RoundCount+1)
 	for _, process := range slices.Concat(part.Validators, part.Members) {
