@@ -105,6 +105,8 @@ type Client struct {
 	// retainedModel is that of round if an earlier round has replaced model, so that Mask still finds it.
 	retainedModel  []byte
 	retainedDigest wire.Digest
+	// earlyProbes is nil before the first roster.
+	earlyProbes atomic.Pointer[earlyProbes]
 }
 
 // NewClient checks config and returns a client. It does not connect until the first call.

@@ -33,8 +33,7 @@ type Round struct {
 	// roster is the latest verified one, or nil.
 	roster atomic.Pointer[Roster]
 	// wasCredited reports the credit of an earlier process.
-	wasCredited    atomic.Bool
-	hasBegunUpload atomic.Bool
+	wasCredited atomic.Bool
 }
 
 // Roster describes the workstations that checked in for a round.
@@ -270,7 +269,7 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 		Weight: weight.SampleCount, WeightCap: uint64(entry.WeightCap), TotalWeight: weight.TotalSampleCount,
 	}
 	if previous := round.roster.Swap(new(roster)); previous == nil {
-		go round.probeUntilUpload()
+		round.startEarlyProbes()
 	}
 	return &roster, nil
 }

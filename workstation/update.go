@@ -97,7 +97,7 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	update.userCount++
 	update.mutex.Unlock()
 	defer update.changeState(func() { update.userCount-- })
-	update.round.hasBegunUpload.Store(true)
+	update.round.stopEarlyProbes()
 	opening := update.round.opening
 	receipt, err := run(operation{
 		name: "submit the update", round: update.round.GetNumber(), proveRefusal: update.round.proveEnd,
