@@ -76,3 +76,8 @@ of their upload as late, and the round closed without 252. Whether those had rea
 | 15.6 MB/s for each peer after its burst | At least 1/n of the receiver's approved rate |
 | The overdue alert, a workstation's wait for the next round, and the runner's timeout | They include the longest H |
 | "Credit at risk" for a downlink | It follows the approved rate. The old limit would have been 355 Mbit/s at 100 million parameters |
+
+## The default `submit_timeout`
+
+With a silent liar, the longest round at 100 Mbit/s became 653 s of the period's 600. The first answer was to leave that liar out of the check.
+The default `submit_timeout` is instead 3 minutes, for 597 s. With a period, uploads end at its next multiple, so training keeps its time in any round that loses none.

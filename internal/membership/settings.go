@@ -81,7 +81,7 @@ func GetDefaultSettings(privacy Privacy) Settings {
 		Privacy:             privacy,
 		RoundPeriod:         Duration(10 * time.Minute),
 		CheckInTimeout:      Duration(30 * time.Second),
-		SubmitTimeout:       Duration(3*time.Minute + 56*time.Second),
+		SubmitTimeout:       Duration(3 * time.Minute),
 		GracePeriod:         Duration(10 * time.Second),
 		MinSurvivorFraction: 0.25,
 		MaxSampleCount:      100_000,

@@ -96,8 +96,7 @@ func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	const sealInterval = 5250 * time.Millisecond
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	checkInHold := time.Duration(settings.GracePeriod) + 3*membership.MinBatchTime
-	closeBound := computeBoundTerms(slowLink, maxHeadCount).addHolds(slowLink, 0).getCloseBound()
-	total := sealInterval + checkInHold + 3*slow.ordering + closeBound +
+	total := sealInterval + checkInHold + 3*slow.ordering + slow.getCloseBound() +
 		time.Duration(settings.CheckInTimeout+settings.SubmitTimeout)
 	if statement := fmt.Sprintf("thus takes %.0f s", total.Seconds()); !strings.Contains(string(page), statement) {
 		t.Errorf("docs/guarantees.md lacks %q", statement)
