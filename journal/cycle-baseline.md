@@ -45,7 +45,7 @@ in the two finished runs, so repeat them before comparing. Both passed the indep
 
 ## `foundation-tenth` did not finish
 
-There is no `round_s` or `cycle_s`, and **it is not shown that a punctual workstation on the slowest link is credited**.
+There is no `round_s` or `cycle_s`. Only [smaller copies](protocol-5-runs.md) show that a punctual workstation on the slowest link is credited.
 
 1. With the default heap tuning, 120 gateways and the runner fault in their reserves at the start. That exhausted 108 GiB of available memory before round 1.
 2. With `GOGC=15`, which turns the reserves off, round 1 ended. Available memory fell from 118 to 30 GiB, and free disk space by 24 GiB. The load average reached 1,050.

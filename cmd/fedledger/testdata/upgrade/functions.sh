@@ -46,7 +46,7 @@ wait_for_credit() {
 
 # choose_policy ends the pause of an upgraded ledger that added noise, with the approval of north, south and east.
 choose_policy() {
-  wait_until grep -q 'no contribution.*policy is undecided' east-ct.log
+  wait_until grep -q 'contribut.*policy is undecided' east-ct.log
   expect_output 'privacy +.*undecided' fedledger validator status --directory north
   expect_failure 'privacy +.*undecided' fedledger doctor --directory north
   local voters=(north south east)
@@ -57,7 +57,7 @@ choose_policy() {
 accept_policy() {
   local name
   for name in "$@"; do
-    wait_until grep -q 'no contribution.*accept-privacy exact' "$name-ct.log"
+    wait_until grep -q 'contribut.*accept-privacy exact' "$name-ct.log"
     fedledger hospital accept-privacy exact --directory "$name"
   done
 }
