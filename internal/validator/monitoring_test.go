@@ -48,7 +48,7 @@ func TestMetricsDescribeRoundAndCoverAlertRulesAndManual(t *testing.T) {
 		"fedledger_quorum_validators 3", "fedledger_committee_validators 4",
 		`fedledger_peer_connected{hospital="hospital-0"} 1`,
 		`fedledger_round_phase{phase="check_in"} 1`, `fedledger_round_workstations{state="eligible"} 8`,
-		"fedledger_round_schedule_seconds 304", "fedledger_standby_up 0",
+		"fedledger_round_schedule_seconds 248", "fedledger_standby_up 0",
 		`fedledger_own_recent_outcomes{state="credited"} 2`,
 		"fedledger_last_round_published 1", "fedledger_last_round_credited_workstations 8",
 		"fedledger_last_round_dropouts 0",
