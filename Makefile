@@ -108,8 +108,9 @@ race-virtual-time:
 	$(RACE_TEST) -cpu 1 -parallel 2 -skip Soak $(VIRTUAL_TIME_DIRECTORIES)
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
+# The skipped tests of split batches run whole validators in virtual time, and take many minutes under the detector.
 race-real-time: witness-tools
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
+	$(RACE_TEST) -skip 'SplitBatches|HeavyHospital' $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
