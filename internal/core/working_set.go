@@ -2,6 +2,7 @@ package core
 
 import (
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -40,14 +41,17 @@ func computeHospitalBytes(context *round.Context, gateway identity.GatewayIndex)
 	return int64(context.Directory.GetEligibleCounts()[gateway.GetHospital()]) * getVectorBytes(context)
 }
 
-// EstimateWorkingSetBytes returns the memory for a round without remote workstations, if Config.WorkingSetBytes is
-// targetBytes.
-func (access *Access) EstimateWorkingSetBytes(targetBytes int64) int64 {
+// ComputeReserveBytes returns the memory to keep resident between rounds, if Config.WorkingSetBytes is targetBytes.
+// From the default link rate on, that is all of a round without remote workstations. On a slower link, page
+// faults take a smaller part of the round, so the reserve shrinks with the rate.
+func (access *Access) ComputeReserveBytes(targetBytes int64) int64 {
 	context := access.Context
-	var updateBytes int64
 	self, isGateway := context.FindGateway(access.Self)
-	if isGateway {
-		updateBytes = min(computeHospitalBytes(context, self), ComputeUpdateMemoryBytes(context, self, targetBytes))
+	if !isGateway {
+		return estimateRoundBytes(context, self)
 	}
-	return estimateRoundBytes(context, self) + updateBytes
+	updateBytes := min(computeHospitalBytes(context, self), ComputeUpdateMemoryBytes(context, self, targetBytes))
+	const fullRate = membership.DefaultLinkMbitPerSecond
+	rate := min(context.Membership.Hospitals[self.GetHospital()].GetLinkMbitPerSecond(), fullRate)
+	return (estimateRoundBytes(context, self) + updateBytes) * int64(rate) / fullRate
 }

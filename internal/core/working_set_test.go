@@ -23,12 +23,19 @@ func TestStandbyReservesAsMuchMemoryAsItsValidator(t *testing.T) {
 	expected := estimateRoundBytes(context, 0) + 4000
 	for _, key := range []identity.PublicKey{hospital.Key, hospital.Standby.Key} {
 		access := &Access{Context: context, Self: key}
-		if actual := access.EstimateWorkingSetBytes(1e9); actual != expected {
+		if actual := access.ComputeReserveBytes(1e9); actual != expected {
 			t.Errorf("the working set of key %v is %d bytes, expected %d", key, actual, expected)
 		}
 		// Memory for less than a quarter of the updates is not reserved.
-		if actual := access.EstimateWorkingSetBytes(expected - 3001); actual != expected-4000 {
+		if actual := access.ComputeReserveBytes(expected - 3001); actual != expected-4000 {
 			t.Errorf("the small working set of key %v is %d bytes, expected %d", key, actual, expected-4000)
+		}
+	}
+	access := &Access{Context: context, Self: hospital.Key}
+	for rate, expectedBytes := range map[uint32]int64{25: expected / 4, 1000: expected} {
+		members.Hospitals[0].LinkMbitPerSecond = rate
+		if actual := access.ComputeReserveBytes(1e9); actual != expectedBytes {
+			t.Errorf("the reserve at %d Mbit/s is %d bytes, expected %d", rate, actual, expectedBytes)
 		}
 	}
 }
@@ -45,7 +52,7 @@ func TestOnlyAValidatorReservesMemoryForOtherHospitals(t *testing.T) {
 		Committee: &identity.Committee{Keys: []identity.PublicKey{{1}}},
 	}
 	access := &Access{Context: context, Self: identity.PublicKey{2}}
-	if actual := access.EstimateWorkingSetBytes(1e9); actual != 0 {
+	if actual := access.ComputeReserveBytes(1e9); actual != 0 {
 		t.Errorf("the working set is %d bytes, expected 0", actual)
 	}
 	context.Layout.ParameterCount = 1000

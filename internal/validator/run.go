@@ -226,7 +226,7 @@ func runNode(
 		acceptor.SetFormerKeys(access)
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
-		heap.Reserve(heap.AddGarbage(access.EstimateWorkingSetBytes(nodeConfig.WorkingSetBytes)))
+		heap.Reserve(heap.AddGarbage(access.ComputeReserveBytes(nodeConfig.WorkingSetBytes)))
 	}
 	if options.IsLightGateway {
 		logic = light.New(nodeConfig, node.MessageTypes)

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// The heap may hold the reserve or the live heap plus 1/garbageDivisor, whichever is more, and slackBytes besides.
+	// The heap may hold the reserve or the live heap plus 1/garbageDivisor, whichever is more, and a slack besides.
 	garbageDivisor = 4
-	slackBytes     = 128 << 20
+	minSlackBytes  = 32 << 20
+	maxSlackBytes  = 128 << 20
 	// touchSizeBytes is the share of the reserve that one worker faults in at a time.
 	touchSizeBytes = 16 << 20
 )
@@ -82,9 +83,14 @@ func updateLimit() {
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	liveBytes, overheadBytes := getValue(0), getValue(1)-getValue(2)-getValue(3)-getValue(4)
-	limitBytes := overheadBytes + slackBytes + max(reserveBytes.Load(), AddGarbage(liveBytes))
+	limitBytes := overheadBytes + addSlack(max(reserveBytes.Load(), AddGarbage(liveBytes)))
 	// A control group also counts the program's code, its socket buffers and its unwritten file pages.
 	debug.SetMemoryLimit(min(limitBytes, getAvailableBytes()/5*4))
+}
+
+// addSlack lets a small heap triple between collections, and a large one grow by maxSlackBytes.
+func addSlack(sizeBytes int64) int64 {
+	return sizeBytes + min(max(2*sizeBytes, minSlackBytes), maxSlackBytes)
 }
 
 // AddGarbage returns the size that a heap with liveBytes reaches before a collection, apart from the slack. A heap
@@ -103,7 +109,7 @@ func Reserve(sizeBytes int64) {
 	if isFirst && sizeBytes >= touchSizeBytes {
 		// What the heap already holds, such as the first model, becomes part of the reserve.
 		heldBytes := readMetric("/memory/classes/heap/objects:bytes")
-		touchMemory(int(max(min(sizeBytes+slackBytes*7/8, GetMaxReserveBytes())-heldBytes, touchSizeBytes)))
+		touchMemory(int(max(min(addSlack(sizeBytes)-touchSizeBytes, GetMaxReserveBytes())-heldBytes, touchSizeBytes)))
 		runtime.GC()
 	}
 }

@@ -30,7 +30,7 @@ func waitForLimit(t *testing.T, sizeBytes int64) {
 	t.Helper()
 	const maxOverheadBytes = 32 << 20
 	for deadline := time.Now().Add(20 * time.Second); ; runtime.GC() {
-		actual, expected := debug.SetMemoryLimit(-1), sizeBytes+slackBytes
+		actual, expected := debug.SetMemoryLimit(-1), addSlack(sizeBytes)
 		if actual >= expected && actual <= expected+maxOverheadBytes {
 			return
 		}
@@ -44,7 +44,7 @@ func TestLimitFollowsTheLiveHeap(t *testing.T) {
 	runInChild(t, nil, func() {
 		Manage()
 		waitForLimit(t, 0)
-		live := make([]byte, 2*slackBytes) // It exceeds the limit, which is soft.
+		live := make([]byte, 2*maxSlackBytes) // It exceeds the limit, which is soft.
 		waitForLimit(t, int64(len(live)+len(live)/garbageDivisor))
 		runtime.KeepAlive(live)
 		waitForLimit(t, 0)

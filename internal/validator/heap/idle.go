@@ -30,7 +30,7 @@ type idleDetector struct{ allocatedBytes int64 }
 func (detector *idleDetector) releaseIfIdle() {
 	previousBytes := detector.allocatedBytes
 	detector.allocatedBytes = readMetric("/gc/heap/allocs:bytes")
-	if detector.allocatedBytes-previousBytes < slackBytes {
+	if detector.allocatedBytes-previousBytes < maxSlackBytes {
 		debug.FreeOSMemory()
 	}
 }
