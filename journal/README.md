@@ -503,7 +503,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`promisecheck` did not check the resumption after an outside split](bug-promisecheck-skipped-outside-splits.md) | |
 | [With an absolute `data_directory`, a damaged identity key could not be restored alone](bug-restore-with-absolute-data-directory.md) | |
 | [Refusals at different times counted as a departure](bug-stale-refusals-prove-a-departure.md) | |
-| [A second failure can cost remote uploads their credit](bug-second-failure-in-remote-uploads.md) | |
+| [A second failure cost remote uploads their credit](bug-second-failure-in-remote-uploads.md) | |
 | [A duration without a unit was read as nanoseconds](bug-unitless-duration.md) | |
 | [Short or mostly positive vectors showed rare labels](bug-vectors-show-rare-labels.md) | |
 | [`audit verify` accepted a forged last line in a gzip file](bug-verify-accepts-unterminated-gzip-line.md) | |

@@ -1,14 +1,38 @@
-# A second failure can cost remote uploads their credit
+# A second failure cost remote uploads their credit
 
-Found by [a model's trial](trial-of-deadlines.md) in the simulator. The bound H allows for one copy of the uploads of a hospital without a gateway.
+Found by [a model's trial](trial-of-deadlines.md) in the simulator. The bound H allowed for one copy of the uploads of a hospital without a gateway.
 Both tests give that hospital 24 uploads that need 85 s on its link, and fail the validator that takes them.
 
 | That validator | Lost | Cause | State |
 |---|---|---|---|
 | Stops sending at the deadline, and still receives | 12 | The first uploads went on beside their repetitions, and halved the link | Fixed: a workstation cancels an incomplete remote upload when it replaces it because of silence. `simulation.TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions` |
-| Crashes 70 s after the deadline | 16 | All uploads start again | Open. `simulation.TestRemoteUploadsAreRepeatedAfterALateSecondFailure` |
+| Crashes 70 s after the deadline | 16 | All uploads start again | Fixed: the failure restarts the bounds. `simulation.TestRemoteUploadsAreRepeatedAfterALateSecondFailure` |
 
 The simulator's workstations all select one gateway. Real ones spread over three, so a failure repeats a third of the uploads.
 
-Two fixes of the open case were considered and not built. Adding the uploads' time for each validator that fails while busy gives f liars f times that time.
-Sealing the complete uploads at intervals saves nothing when they share the link and end together, and adds batches to every downlink.
+## The kind
+
+The bounds counted from the deadline, while a workstation's work starts again with each failure. Three more cases had that cause:
+
+| Case | Test |
+|---|---|
+| f gateways fail in a row under one small upload, 11 s apart | `deadline.TestUploadIsCreditedAfterFailuresOfFGatewaysInARow` |
+| The same under a check-in | `deadline.TestEachLiarRestartsTheBoundsOnce` shows that its bound restarts |
+| A standby returns 50 s into remote uploads of 85 s. The workstations cancel them, and its own bound had passed | `simulation.TestPhaseWaitsForAStandbyThatReturnsLateInRemoteUploads`. A standby now gets the time of the remote uploads, as its validator did |
+
+## Credit against the liars' hold
+
+A workstation's link carries one copy at a time, so k failures just before the end of an upload need k+1 times its time. Liars can send exactly the messages of
+those k validators and of the hospital without a gateway. No rule therefore keeps all credit under f crashes and keeps f liars below f times the upload.
+
+| Option | Crashes that cost credit | Longest hold of 19 liars at 1 Gbit/s and 100 Mbit/s, calculated |
+|---|---|---|
+| One bound, as before | A second one, late | 26 s, 97 s |
+| Restart it, up to three bounds in all | A fourth one, late | 78 s, 291 s |
+| Seal complete uploads at intervals, and add the time of one interval for each failure | None | About 5 and 10 minutes, and more batches on every downlink |
+| **Restart it once for each hospital** | None | 9 and 32 minutes |
+
+Credit comes first, and a quorum can suspend the hospitals that the status names. A suspended hospital and a member restart nothing. Failures at the same time cost one restart.
+
+The first version counted every gateway that was not drained. Restarts of idle validators beside one liar then moved the close by 3 s, which
+`TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod` forbids. Only a gateway whose last heartbeat in service was busy counts now.

@@ -34,7 +34,7 @@ The approved rate is no floor, because a hospital whose link is slower than appr
 
 ## Other results
 
-[A second failure during remote uploads](bug-second-failure-in-remote-uploads.md) lost credit in two ways, and one is open.
+[A second failure during remote uploads](bug-second-failure-in-remote-uploads.md) lost credit in two ways.
 A liar's workstation that uploads slowly at an honest validator has that validator named for the hold. This was only read, and the manual now says so.
 
 | Check | Result |

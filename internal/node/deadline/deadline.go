@@ -75,6 +75,11 @@ type Timer struct {
 	// remoteUploadCount and remoteSendTime are maxima over the hospitals that have no gateway after the deadline.
 	remoteUploadCount int
 	remoteSendTime    time.Duration
+	// wasBusy has the last statement of each gateway while it was in service.
+	wasBusy map[identity.GatewayIndex]bool
+	// failedHospitals have had a busy gateway fail after the deadline, the last one at lastFailureTime without pauses.
+	failedHospitals []identity.HospitalIndex
+	lastFailureTime time.Duration
 	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
 	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
@@ -89,6 +94,7 @@ func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.T
 		host: host, store: records, ledger: ledger, peers: table, state: state,
 		phase: state.Phase, createdAt: host.Now(), updatedAt: host.Now(), saveInterval: minSaveInterval,
 		bounds:    state.GetDrainBounds().WithSplitCount(state.Roster.GetSplitCount()),
+		wasBusy:   map[identity.GatewayIndex]bool{},
 		mustAbort: state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
 	}
 }

@@ -1,6 +1,7 @@
 package deadline
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/core/peers"
@@ -56,6 +57,7 @@ func (timer *Timer) updateHolds(own peers.Status) {
 	state := timer.state
 	now := timer.host.Now()
 	mayServeRemote := timer.updateRemoteUploads()
+	timer.updateFailures()
 	silenceTimeout := max(time.Duration(state.Study.Settings.GracePeriod), timer.peers.ScaleTimeout(minSilenceTimeout))
 	servedSince := timer.createdAt.Add(-timer.peers.GetContactTimeout())
 	isCheckIn := timer.phase == protocol.PhaseCheckIn
@@ -107,18 +109,47 @@ func (timer *Timer) updateRemoteUploads() (isAnyMissing bool) {
 	return isAnyMissing
 }
 
+// updateFailures restarts the bounds when a busy gateway fails after the deadline, because its workstations must repeat
+// all that it had not delivered. A liar can imitate that, so each hospital counts once, and a member never
+// (journal/bug-second-failure-in-remote-uploads.md).
+func (timer *Timer) updateFailures() {
+	state := timer.state
+	now := timer.host.Now()
+	if timer.wasInOutage {
+		return
+	}
+	for _, key := range state.ListGatewayKeys() {
+		gateway, _ := state.FindGateway(key)
+		hospital := gateway.GetHospital()
+		status := timer.peers.GetStatus(key)
+		_, silence := timer.peers.GetLastService(key, now)
+		switch {
+		case !state.Committee.HasValidator(hospital), state.Membership.Hospitals[hospital].IsSuspended:
+		case !status.IsOutOfService && silence < timer.peers.ScaleTimeout(peers.OverdueTimeout):
+			timer.wasBusy[gateway] = status.IsBusyIn(state.Domain.Round, timer.phase)
+		case timer.wasBusy[gateway] && !slices.Contains(timer.failedHospitals, hospital):
+			timer.failedHospitals = append(timer.failedHospitals, hospital)
+			timer.lastFailureTime = max(timer.lastFailureTime, timer.getUsedGrace(now)-silence)
+		}
+	}
+}
+
 func (timer *Timer) computeBound(gateway identity.GatewayIndex) time.Duration {
 	state := timer.state
 	hospital := &state.Membership.Hospitals[gateway.GetHospital()]
-	if timer.phase == protocol.PhaseCheckIn {
-		return timer.bounds.GetCheckInBound(hospital, state.CountExpected(gateway.GetHospital()))
-	}
 	bound := timer.bounds.GetUploadBound(hospital)
-	if !state.Committee.IsLightGateway(gateway) {
-		// At most f hospitals spread over the other 2f+1 validators, so none takes more than the largest one has.
+	if timer.phase == protocol.PhaseCheckIn {
+		bound = timer.bounds.GetCheckInBound(hospital, state.CountExpected(gateway.GetHospital()))
+	}
+	if !state.Committee.HasValidator(gateway.GetHospital()) {
+		return bound
+	}
+	if timer.phase == protocol.PhaseSubmit {
+		// At most f hospitals spread over the other 2f+1 validators, so none takes more than the largest one has. A
+		// standby gets that time too, because its workstations cancel their remote uploads when it returns.
 		bound += max(timer.remoteSendTime, timer.bounds.GetRemoteUploadTime(hospital, timer.remoteUploadCount))
 	}
-	return bound
+	return timer.lastFailureTime + bound
 }
 
 // GetBound implements gateway.Timer.

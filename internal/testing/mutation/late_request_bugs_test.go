@@ -23,4 +23,12 @@ var lateRequestBugs = []bug{{
 	name: "an upload to a failed remote gateway goes on", file: "client/failover/selection.go",
 	original: "operation.withdrawSilentUploads(output)", replacement: "",
 	detectors: []string{"testing/simulation.TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions"},
+}, {
+	name: "a late failure does not restart the bounds", file: "node/deadline/drain.go",
+	original: "return timer.lastFailureTime + bound", replacement: "return bound",
+	detectors: []string{"node/deadline.TestUploadIsCreditedAfterFailuresOfFGatewaysInARow"},
+}, {
+	name: "a liar restarts the bounds repeatedly", file: "node/deadline/drain.go",
+	original: "slices.Contains(timer.failedHospitals,", replacement: "slices.Contains(timer.failedHospitals[:0],",
+	detectors: []string{"node/deadline.TestEachLiarRestartsTheBoundsOnce"},
 }}

@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/simulation"
 )
 
@@ -105,7 +104,29 @@ func TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions(t *t
 
 func TestRemoteUploadsAreRepeatedAfterALateSecondFailure(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the bounds allow for only one copy of a hospital's remote uploads", func() error {
-		return checkSecondFailure(t, simulation.FaultCrash, 70*time.Second)
-	})
+	if err := checkSecondFailure(t, simulation.FaultCrash, 70*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// The workstations cancel their remote uploads, which need 85 s, long after the standby's own three batches.
+func TestPhaseWaitsForAStandbyThatReturnsLateInRemoteUploads(t *testing.T) {
+	t.Parallel()
+	const validatorCount, workstationCount = 4, 24
+	schedule := simulation.NewSchedule(1, validatorCount)
+	schedule.UsesClientTimeouts = true
+	schedule.ParameterCount, schedule.BodyScale = 100_000, bodyScale
+	schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
+	schedule.Hospitals[0] = simulation.Hospital{
+		WorkstationCount: workstationCount, UploadLeads: []time.Duration{time.Second}, Standby: &simulation.Hospital{},
+		ApprovedMbitPerSecond: 1, LinkBytesPerSecond: bodyScale * 125_000,
+	}
+	fault := simulation.Fault{
+		Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{0}, Duration: 3 * time.Minute,
+	}
+	standbyFault := fault
+	standbyFault.Targets = []int{simulation.GetStandbyIndex(0)}
+	standbyFault.Duration = lateRequestTimeout + 50*time.Second
+	schedule.Faults = []simulation.Fault{fault, standbyFault}
+	requireCount(t, runSchedule(t, schedule), "receipts", workstationCount+validatorCount-1)
 }
