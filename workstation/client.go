@@ -269,7 +269,7 @@ func (client *Client) getRoundTimeout() time.Duration {
 		hospitals, settings, manifest = opening.Hospitals, &opening.Settings, &opening.Manifest
 	}
 	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod) +
-		membership.ComputeLongestHold(hospitals, settings, settings.GetUpdateLength(manifest))
+		membership.ComputeLongestHold(hospitals, settings, settings.GetVectorLength(manifest))
 }
 
 // GetReceipt waits until the workstation is credited in round, or returns an *OutcomeError once it cannot be.

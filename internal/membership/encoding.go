@@ -24,6 +24,7 @@ func (settings *Settings) GetEncoding(levels model.NormLevels, memberCount int) 
 		NormLevels:      levels,
 		StatisticsLimit: settings.getStatisticsLimit(),
 		MemberCount:     memberCount,
+		IsPacked:        settings.IsPacked(),
 		Metrics:         settings.ListMetrics(),
 	}
 }
@@ -50,6 +51,7 @@ func (settings *Settings) validateEncoding() error {
 		checkRange("norm_limit", cmp.Or(settings.NormLimit, 1), model.MinNormLimit, model.MaxNormLimit),
 		checkRange("statistics_limit", settings.getStatisticsLimit(), minStatisticsLimit, maxStatisticsLimit),
 		checkRange("noise_ratio", settings.GetLegacyNoiseRatio(), 0, maxNoiseRatio),
+		settings.validateUpdateBits(),
 		checkRange("weight_cap_ratio", settings.GetWeightCapRatio(), defaultWeightCapRatio, MaxSampleCount),
 	)
 }

@@ -23,6 +23,7 @@ func (settings *Settings) GetMaxSplitCount() int {
 // weight, of which the largest hospital has hospitalSize. A roster keeps that scale within GetMaxSplitCount.
 func (study *Study) GetTwoLayerEncoding(memberCount, hospitalSize int) model.Encoding {
 	encoding := study.Settings.GetEncoding(nil, memberCount)
+	encoding.IsPacked = false
 	batchSize := min(hospitalSize, MaxBatchSize)
 	weight := model.Weight{SampleCount: uint64(batchSize), TotalSampleCount: uint64(memberCount)}
 	encoding.ScaleLimit = study.Manifest.NewBudgets(encoding).ComputeScaleLimit(weight, batchSize,
@@ -48,6 +49,9 @@ func (membership *Membership) GetCoarsestEncoding() (encoding model.Encoding, la
 // since previous, which may be nil.
 func (membership *Membership) CheckPrecision(previous *Membership) error {
 	encoding, largest := membership.GetCoarsestEncoding()
+	if err := membership.Settings.CheckPackedMemberCount(encoding.MemberCount); err != nil {
+		return fmt.Errorf("the quotas add up to %w", err)
+	}
 	err := model.CheckPrecision(membership.Manifest.ComputeRoundingError(encoding))
 	if err == nil || membership.Settings.isBeforePrivacyPolicies() {
 		return nil

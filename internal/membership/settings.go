@@ -59,6 +59,10 @@ type Settings struct {
 	ServerTau          *float64 `json:"server_tau,omitempty"`
 	// WeightCapRatio is the ratio of a roster's weight cap to its reference sample count, or 0 for the default.
 	WeightCapRatio int `json:"weight_cap_ratio,omitempty"`
+	// UpdateBits is PackedUpdateBits or 31, or 0 for the default of 31. The former halves the bytes and the masks of an
+	// update. It is off because it rounds far more coarsely, which suits the training of a neural network but no exact
+	// statistic. Turn it on if rounds wait for the links (journal/packing.md).
+	UpdateBits int `json:"update_bits,omitempty"`
 }
 
 // Limits on settings.

@@ -23,6 +23,8 @@ func (settings *Settings) ListValues() map[string]string {
 	values["weight_cap_ratio"] = fmt.Sprint(settings.GetWeightCapRatio())
 	if settings.isBeforePrivacyPolicies() {
 		values["noise_ratio"] = fmt.Sprint(settings.GetLegacyNoiseRatio())
+	} else {
+		values["update_bits"] = fmt.Sprint(settings.GetUpdateBits())
 	}
 	values["mask_layer_count"] = fmt.Sprint(settings.GetMaskLayerCount())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())
@@ -39,6 +41,7 @@ func (settings *Settings) indexFields() map[string]reflect.Value {
 	if settings.isBeforePrivacyPolicies() {
 		delete(fields, "privacy")
 		delete(fields, "cohort")
+		delete(fields, "update_bits")
 	} else {
 		delete(fields, "noise_ratio")
 	}

@@ -59,8 +59,13 @@ func (manifest *Manifest) ApplyOptimizer(
 			steps[index].optimizer = weightStep
 		}
 	}
-	forEachChunk(manifest.listChunks(), func(_ int, chunk chunk) {
-		steps[chunk.tensorIndex].applyChunk(chunk, aggregate)
+	forEachChunk(budgets.packing.splitBlocks(manifest.listChunks()), func(_ int, chunk chunk) {
+		sums := aggregate[chunk.updateOffset:][chunk.start:chunk.end]
+		if budgets.packing.isBlock(chunk) {
+			steps[chunk.tensorIndex].applyBlock(chunk, sums)
+		} else {
+			steps[chunk.tensorIndex].applyChunk(chunk, sums, aggregate)
+		}
 	})
 	indexes := manifest.indexByName()
 	for index, spec := range manifest.Tensors {
@@ -87,34 +92,34 @@ type tensorStep struct {
 	optimizer *optimizerStep
 }
 
-func (step *tensorStep) applyChunk(chunk chunk, aggregate []int32) {
+// applyChunk takes the coordinates of chunk from sums, and only their low digits from aggregate.
+func (step *tensorStep) applyChunk(chunk chunk, sums, aggregate []int32) {
 	if step.optimizer != nil || step.isVariance || step.elementLimits.areUnequal() || step.digits.arePresent() {
-		step.applyDifferences(chunk, aggregate)
+		step.applyDifferences(chunk, sums, aggregate)
 		return
 	}
 	resolution := step.resolution
-	sums := aggregate[chunk.updateOffset:]
 	if step.dtype == safetensors.F32 &&
-		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums[chunk.start:chunk.end], resolution) {
+		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums, resolution) {
 		return
 	}
 	_, largest := step.dtype.GetPositiveRange()
 	var buffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
-		addSums(values, sums[start:], resolution, largest)
+		addSums(values, sums[start-chunk.start:], resolution, largest)
 		step.storeTile(chunk, start, values)
 	}
 }
 
 // applyDifferences is separate from the loop of applyChunk, so that FedAvg needs only one pass over a tile of weights.
-func (step *tensorStep) applyDifferences(chunk chunk, aggregate []int32) {
+func (step *tensorStep) applyDifferences(chunk chunk, sums, aggregate []int32) {
 	smallest, largest := step.dtype.GetPositiveRange()
 	var valueBuffer, differenceBuffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := valueBuffer.load(step.dtype, step.global, start, chunk.end)
 		differences := differenceBuffer[:len(values)]
-		for index, sum := range aggregate[chunk.updateOffset+start:][:len(values)] {
+		for index, sum := range sums[start-chunk.start:][:len(values)] {
 			unitCount := float64(sum)
 			if step.digits.arePresent() {
 				unitCount = step.digits.joinDigits(sum, step.digits.selectLowDigits(aggregate, start+index))

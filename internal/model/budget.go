@@ -33,11 +33,15 @@ type Budgets struct {
 	coordinateScale, coordinateAllowance uint64
 	// digitBits is that of the low digits of each of digitClasses, or 0 if the round uses none.
 	digitBits [len(digitClasses)]int
+	// packedScale is coordinateScale for the coordinates that packing packs.
+	packedScale uint64
+	packing     Packing
 }
 
-// NewBudgets reads the fields MemberCount, ScaleLimit and Metrics of encoding.
+// NewBudgets reads the fields MemberCount, ScaleLimit, IsPacked and Metrics of encoding.
 func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 	budgets := Budgets{scale: manifest.computeScale(encoding.MemberCount)}
+	budgets.applyPacking(manifest, encoding)
 	if encoding.ScaleLimit != 0 {
 		budgets.scale = min(budgets.scale, encoding.ScaleLimit)
 	}
@@ -128,6 +132,9 @@ func (budgets Budgets) CheckEncoded(update []int32, weight Weight) error {
 	norm := ComputeNorm(update)
 	if budget := budgets.ComputeBudget(weight); norm > budget {
 		return fmt.Errorf("the encoded update has norm %d, expected at most its budget of %d", norm, budget)
+	}
+	if err := budgets.checkPackedRange(update, weight); err != nil {
+		return err
 	}
 	limit := budgets.computeMaxCoordinate(weight)
 	if norm <= limit {

@@ -47,6 +47,7 @@ func (update *update) clipTensors() {
 			update.tensors[index].factor = math.Sqrt(threshold / squaredNorm)
 		}
 		update.tensors[index].clipCoordinates(float64(update.budgets.coordinateScale) / float64(update.budgets.scale))
+		update.tensors[index].clipBlocks(update.budgets)
 	}
 }
 
@@ -98,7 +99,7 @@ func (update *update) describeClipping() Clipping {
 	}
 	clipping.Norm = math.Sqrt(squaredNorm)
 	clipping.Levels = update.manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
-		return ComputeNormLevel(math.Sqrt(update.tensors[tensorIndex].squaredNorm))
+		return ComputeNormLevel(update.tensors[tensorIndex].computeLevelNorm())
 	})
 	return clipping
 }

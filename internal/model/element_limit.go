@@ -26,7 +26,7 @@ type elementLimits struct {
 func (encoding Encoding) newElementLimits(
 	spec TensorSpec, role tensorRole, global []byte, limit float64, digits tensorDigits,
 ) elementLimits {
-	isPlain := role == roleWeight && encoding.NormLimit != 0
+	isPlain := role == roleWeight && encoding.NormLimit != 0 || encoding.countPackedCoordinates(spec, role, digits) > 0
 	if isPlain || digits.bitCount >= sufficientDigitBits || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}

@@ -12,6 +12,8 @@ type Encoding struct {
 	MemberCount int
 	// ScaleLimit, if not 0, limits the norm of the sum of the roster's largest encoded updates.
 	ScaleLimit uint64
+	// IsPacked selects two coordinates in each field element, for the large tensors. See Packing.
+	IsPacked bool
 	// Metrics have their coordinates after those of the model and its low digits.
 	Metrics []Metric
 	// LegacyMetricNoise is nil, except in the replay of an earlier protocol.

@@ -44,7 +44,7 @@ func (manifest *Manifest) ListNormLimits(global []byte, encoding Encoding) (map[
 // GetMaxNormLimit returns the fixed limit or else the largest adaptive one, which is 0 until some tensor has a level.
 func (manifest *Manifest) GetMaxNormLimit(encoding Encoding) float64 {
 	limit := 0.0
-	for index, factor := range manifest.listLimitFactors() {
+	for index, factor := range manifest.listLimitFactors(encoding) {
 		limit = max(limit, factor*encoding.NormLevels.GetLevel(index).getNorm())
 	}
 	return cmp.Or(encoding.NormLimit, limit)
@@ -52,8 +52,11 @@ func (manifest *Manifest) GetMaxNormLimit(encoding Encoding) float64 {
 
 // listLimitFactors returns the ratio of each adaptive limit to the norm of its level. All tensors share one budget, and
 // each can reach limitHeadroom times its level in the same update.
-func (manifest *Manifest) listLimitFactors() []float64 {
+func (manifest *Manifest) listLimitFactors(encoding Encoding) []float64 {
 	factors := manifest.listInverseShares()
+	if packing := manifest.NewPacking(encoding); packing.ranges != nil {
+		factors = manifest.listPackedInverseShares(packing)
+	}
 	for index, inverseShare := range factors {
 		factors[index] = limitHeadroom * math.Sqrt(inverseShare)
 	}
@@ -66,7 +69,7 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 		return manifest.listFixedLimits(globalTensors, encoding)
 	}
 	limits := make([]float64, len(manifest.Tensors))
-	factors := manifest.listLimitFactors()
+	factors := manifest.listLimitFactors(encoding)
 	maxLevel := cmp.Or(encoding.NormLevels.getMax(), MaxNormLevel)
 	for index, spec := range manifest.Tensors {
 		level := encoding.NormLevels.GetLevel(index)

@@ -130,7 +130,7 @@ func TestRoundingErrorIsAtMostOnePercentInLargeRosters(t *testing.T) {
 func TestSmallTensorOfAHugeModelIsNotClippedInTheLargestRoster(t *testing.T) {
 	manifest := newSizedManifest([]int{MaxParameterCount - 1, 1})
 	budgets := manifest.NewBudgets(Encoding{MemberCount: 65_000})
-	coordinate := limitHeadroom / manifest.listLimitFactors()[1] * float64(budgets.scale)
+	coordinate := limitHeadroom / manifest.listLimitFactors(Encoding{})[1] * float64(budgets.scale)
 	if coordinate > float64(budgets.coordinateScale) {
 		t.Errorf("a scalar at twice its level is %g, expected at most %d", coordinate, budgets.coordinateScale)
 	}

@@ -13,7 +13,7 @@ const roundingDeviationCount = 8
 
 // drawIntegers rounds the clipped update. It lowers the tensors' factors until all of destination fits the budget.
 func (update *update) drawIntegers(destination []int32, random io.Reader) error {
-	chunks := update.manifest.listChunks()
+	chunks := update.budgets.packing.splitBlocks(update.manifest.listChunks())
 	seeds := make([][32]byte, len(chunks))
 	for index := range seeds {
 		if _, err := io.ReadFull(random, seeds[index][:]); err != nil {
@@ -40,6 +40,10 @@ func (update *update) drawIntegers(destination []int32, random io.Reader) error 
 
 // roundChunk writes the coordinates of chunk and their low digits to destination.
 func (update *update) roundChunk(destination []int32, chunk chunk, source *prg.WordStream) {
+	if update.budgets.packing.isBlock(chunk) {
+		update.roundBlock(destination, chunk, source)
+		return
+	}
 	tensor := &update.tensors[chunk.tensorIndex]
 	integers := destination[chunk.updateOffset:]
 	factor := update.budgets.getScale(update.weight) * tensor.factor / tensor.limit

@@ -31,6 +31,8 @@ type tensorUpdate struct {
 	limit, factor float64
 	elementLimits elementLimits
 	digits        tensorDigits
+	// maxBlockMeanSquare is the largest mean square of the differences in a packed block.
+	maxBlockMeanSquare float64
 }
 
 // tensorSummary is the result of the first pass over a tensor or a chunk.
@@ -131,7 +133,7 @@ func (tensor *tensorUpdate) loadDifferences(differences, trained []float64, star
 
 // measureTensors sets the summary of each tensor.
 func (update *update) measureTensors() error {
-	chunks := update.manifest.listChunks()
+	chunks := update.budgets.packing.splitBlocks(update.manifest.listChunks())
 	summaries := make([]tensorSummary, len(chunks))
 	forEachChunk(chunks, func(index int, chunk chunk) {
 		summaries[index] = update.tensors[chunk.tensorIndex].measureChunk(chunk)
@@ -142,6 +144,10 @@ func (update *update) measureTensors() error {
 		tensor.squaredNorm += summary.squaredNorm
 		tensor.clippingSquaredNorm += summary.clippingSquaredNorm
 		tensor.hasNegativeValue = tensor.hasNegativeValue || summary.hasNegativeValue
+		if chunk := chunks[index]; update.budgets.packing.isBlock(chunk) {
+			meanSquare := summary.squaredNorm / float64(chunk.end-chunk.start)
+			tensor.maxBlockMeanSquare = max(tensor.maxBlockMeanSquare, meanSquare)
+		}
 		if total += summary.clippingSquaredNorm; !isFinite(total) {
 			return tensor.newNonFiniteError(chunks[index])
 		}

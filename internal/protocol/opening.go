@@ -46,12 +46,17 @@ func (opening *Opening) GetCommittee() *identity.Committee {
 
 // GetLayout returns the erasure code's layout of an update.
 func (opening *Opening) GetLayout() dispersal.Layout {
-	return dispersal.NewLayout(opening.GetUpdateLength(), len(membership.ListValidators(opening.Hospitals)))
+	return dispersal.NewLayout(opening.GetVectorLength(), len(membership.ListValidators(opening.Hospitals)))
 }
 
 // GetUpdateLength returns the number of integers in an update.
 func (opening *Opening) GetUpdateLength() int {
 	return opening.Settings.GetUpdateLength(&opening.Manifest)
+}
+
+// GetVectorLength returns the number of field elements in a masked update, which is less in a packed round.
+func (opening *Opening) GetVectorLength() int {
+	return opening.Settings.GetVectorLength(&opening.Manifest)
 }
 
 // GetEncoding returns the encoding of the updates of roster.

@@ -32,7 +32,7 @@ type Request struct {
 // SetUploadTimes completes the request of an upload by a workstation of hospital, which opening must list.
 func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital string) {
 	settings := &opening.Settings
-	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetUpdateLength())
+	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetVectorLength())
 	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
 	request.hospitals = opening.Hospitals
 	request.GracePeriod = time.Duration(settings.GracePeriod)
@@ -45,7 +45,7 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 // SetCheckInTimes is SetUploadTimes for a check-in.
 func (request *Request) SetCheckInTimes(opening *protocol.Opening, hospital string) {
 	settings := &opening.Settings
-	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetUpdateLength())
+	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetVectorLength())
 	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
 	request.MaxHoldTime = bounds.GetCheckInBound(own, own.Quota) + settings.GetMaxOverloadPause()
 }

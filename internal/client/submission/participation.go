@@ -218,7 +218,11 @@ func (participation *Participation) GetBudget() uint64 {
 
 // GetCoordinateLimit returns an absolute value that all coordinates may have within GetBudget.
 func (participation *Participation) GetCoordinateLimit() int32 {
-	return model.ComputeCoordinateLimit(participation.GetBudget(), participation.opening.GetUpdateLength())
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	roster := participation.roster
+	return min(model.ComputeCoordinateLimit(roster.getBudget(), participation.opening.GetUpdateLength()),
+		roster.budgets.ComputePackedLimit(roster.weight))
 }
 
 func (participation *Participation) getWeightLocked() (model.Weight, error) {
@@ -256,7 +260,7 @@ func (participation *Participation) Mask(encoded []int32) (*Update, error) {
 	return update, nil
 }
 
-// GetBufferLength returns the number of elements of a masked update and the mask layers that it keeps.
+// GetBufferLength returns the number of integers of an encoded update and of the mask layers that it keeps.
 func (participation *Participation) GetBufferLength() int {
 	length := participation.opening.GetUpdateLength()
 	if layerCount := participation.opening.Settings.GetMaskLayerCount(); layerCount > 1 {

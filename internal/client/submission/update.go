@@ -57,8 +57,12 @@ func newUpdate(participation *Participation, encoded []int32) (*Update, error) {
 	graph := roster.content.NewGraph(roster.digest, opening.Model)
 	if !update.hasTwoLayers {
 		terms, err := graph.GetNeighborhood(roster.position).ListTerms(0, participation.secrets)
+		if err != nil {
+			return nil, err
+		}
 		update.addMasks = prg.NewMaskSet(terms).AddTo
-		return update, err
+		update.vector = slices.Clip(buffer[:len(roster.budgets.GetPacking().Pack(encoded))])
+		return update, nil
 	}
 	member := roster.content.NewLayerMember(graph, roster.position, opening.GetLayout(), roster.getBudget())
 	var err error

@@ -33,7 +33,6 @@ func (aggregator *Aggregator) updateResult(hasStripes bool) {
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
 	buffer, stripes, contents := aggregator.takeVector(), aggregator.stripes, aggregator.StripeServer.contents
-	parameterCount := aggregator.State.Layout.ParameterCount
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.model = inputArtifact{}
 	aggregator.optimizerState = inputArtifact{}
@@ -43,12 +42,18 @@ func (aggregator *Aggregator) publish() {
 	closure := aggregator.closure
 	var result protocol.Result
 	aggregator.runWork(func() func() {
-		if buffer == nil {
-			buffer = make([]uint32, parameterCount)
+		length := manifest.GetUpdateLength(encoding.Metrics)
+		if len(buffer) != length {
+			buffer = make([]uint32, length)
 		}
 		aggregate := field.AsVector[int32](field.AsBytes(buffer))
+		packing := manifest.NewPacking(encoding)
 		parallel.ForEach(len(stripes), func(index int) {
-			unpackValues(aggregate[stripes[index].start:stripes[index].end], contents[index])
+			part := stripes[index]
+			coordinates := aggregate[packing.GetCoordinateIndex(part.start):]
+			elements := coordinates[:part.end-part.start]
+			unpackValues(elements, contents[index])
+			packing.Unpack(coordinates, elements, part.start)
 		})
 		result.MetricSums = model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
 		var next model.TrainingState

@@ -30,7 +30,7 @@ const skipWindowRoundCount = 6
 func computeRoundSchedule(members *membership.Membership) time.Duration {
 	settings := &members.Settings
 	return time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.SubmitTimeout) +
-		membership.ComputeLongestHold(members.Hospitals, settings, settings.GetUpdateLength(&members.Manifest))
+		membership.ComputeLongestHold(members.Hospitals, settings, settings.GetVectorLength(&members.Manifest))
 }
 
 func (notices *noticeList) addCurrentRound(observed *observation) {

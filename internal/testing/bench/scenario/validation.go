@@ -27,13 +27,14 @@ func (scenario *Scenario) Validate() error {
 	if err != nil {
 		return err
 	}
-	_, settingsError := scenario.GetSettings()
+	settings, settingsError := scenario.GetSettings()
 	workstationCount := 0
 	for _, count := range scenario.Hospitals {
 		workstationCount += count
 	}
 	problems := []error{
 		settingsError,
+		scenario.validatePacking(&settings, workstationCount),
 		scenario.validateLinks(),
 		checkEach("hospitals", scenario.Hospitals, 0, membership.MaxWorkstations),
 		checkRange("the sum of hospitals", workstationCount, 1, membership.MaxWorkstations),
