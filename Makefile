@@ -38,7 +38,9 @@ SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|
 # These tests run clusters of processes with real round deadlines, so they do not share the cores with the others.
 PROCESS_PACKAGES := /cmd/|/cli/demo$$
 # These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
-SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
+SEQUENTIAL_PACKAGES := /(ledger|gateway|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
+# A gateway shares only its uploads with other goroutines.
+CONCURRENT_GATEWAY_TESTS = $(shell grep -ho '^func Test[A-Za-z0-9]*' internal/core/gateway/upload*_test.go | cut -c6- | paste -sd '|')
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
@@ -108,12 +110,12 @@ race-virtual-time:
 	$(RACE_TEST) -cpu 1 -parallel 2 -skip Soak $(VIRTUAL_TIME_DIRECTORIES)
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
-# The skipped tests of split batches run whole validators in virtual time, and take many minutes under the detector.
 race-real-time: witness-tools
-	$(RACE_TEST) -skip 'SplitBatches|HeavyHospital' $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
+	$(RACE_TEST) ./internal/core/gateway -run '$(CONCURRENT_GATEWAY_TESTS)'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME
 	@set -e; for target in $$(git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | sed 's|/[^/]*:func |:|'); do \
