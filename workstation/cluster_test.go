@@ -142,11 +142,18 @@ func (cluster *cluster) listOrder() []string { return cluster.listSpreadOrder(0,
 
 // listUploadOrder is like listOrder for the uploads of a workstation of hospital 0.
 func (cluster *cluster) listUploadOrder(id int) []string {
-	return cluster.listSpreadOrder(id, failover.UploadSpread)
+	return cluster.listOrderAt(uint16(id), cluster.getUploadSpread())
 }
 
-func (cluster *cluster) listSpreadOrder(id, spread int) (hospitals []string) {
-	position := binary.LittleEndian.Uint16(cluster.Genesis.Membership.Workstations[id].Key[:])
+func (cluster *cluster) getUploadSpread() int {
+	return failover.ComputeUploadSpread(cluster.Genesis.Membership.Hospitals[0].Quota)
+}
+
+func (cluster *cluster) listSpreadOrder(id, spread int) []string {
+	return cluster.listOrderAt(binary.LittleEndian.Uint16(cluster.Genesis.Membership.Workstations[id].Key[:]), spread)
+}
+
+func (cluster *cluster) listOrderAt(position uint16, spread int) (hospitals []string) {
 	hospitals = []string{ledgertest.FormatHospital(0)}
 	topology := failover.Topology{
 		Ledger: cluster.genesis.committee.Ledger, Validators: cluster.genesis.newTrust().GetValidators(),

@@ -2,6 +2,7 @@ package workstation
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,11 +58,15 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	driver := &operationDriver{operation: options, client: client, lastFailure: errors.New("no validator has answered")}
 	client.pool.mutex.Lock()
 	defer client.pool.mutex.Unlock()
+	key := client.key.GetPublicKey()
 	request := failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, PhaseEnd: options.phaseEnd, Spread: options.spread,
+		Position: binary.LittleEndian.Uint16(key[:]),
 	}
 	if round := options.uploadRound; round != nil {
 		request.SetUploadTimes(&round.opening.Opening, round.enrollment.Hospital)
+		// Workstations that were enrolled together have consecutive IDs, which fill the gateways evenly.
+		request.Position = uint16(round.enrollment.ID)
 	}
 	if round := options.checkInRound; round != nil {
 		request.SetCheckInTimes(&round.opening.Opening, round.enrollment.Hospital)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -40,7 +39,7 @@ func TestHospitalSharesItsGatewaysAfterOneSilenceTimeout(t *testing.T) {
 			// The next gateways are slower than all later ones.
 			cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) {
 				time.Sleep(400 * time.Millisecond)
-			}), protocol.GetStatus), order[19:19+failover.UploadSpread]...)
+			}), protocol.GetStatus), order[19:19+cluster.getUploadSpread()]...)
 			start := time.Now()
 			var submitting sync.WaitGroup
 			for _, round := range rounds {

@@ -2,7 +2,6 @@ package workstation
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -46,10 +45,9 @@ type pool struct {
 
 func newPool(client *Client, dial dialFunc, silenceTimeout time.Duration) *pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	key := client.key.GetPublicKey()
 	machine := failover.NewMachine(failover.Config{
 		Hospital: client.hospital, SilenceTimeout: silenceTimeout, GetTopology: client.getTopology,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Position: binary.LittleEndian.Uint16(key[:]),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return &pool{
 		dial: dial, silenceTimeout: silenceTimeout, ctx: ctx, cancel: cancel, machine: machine,

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -102,8 +101,7 @@ func (update *Update) upload(run func(operation) (*Receipt, error)) (*Receipt, e
 	receipt, err := run(operation{
 		name: "submit the update", round: update.round.GetNumber(), proveRefusal: update.round.proveEnd,
 		stallTimeout: max(time.Duration(opening.Settings.GracePeriod), update.round.client.pool.silenceTimeout),
-		phaseEnd:     update.round.getUploadEnd(), spread: failover.UploadSpread,
-		uploadRound: update.round,
+		phaseEnd:     update.round.getUploadEnd(), uploadRound: update.round,
 	})
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ type upload struct {
 }
 
 func (driver *scriptedDriver) startUpload() *upload {
-	request := Request{Round: 1, Timeout: 10 * time.Second, PhaseEnd: driver.now.Add(uploadPhase), Spread: UploadSpread}
+	request := Request{Round: 1, Timeout: 10 * time.Second, PhaseEnd: driver.now.Add(uploadPhase), Spread: 3}
 	started := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
 	started.runFor(0)
 	return started
@@ -145,9 +145,9 @@ func TestHospitalSpreadsItsUploadsOverThreeValidators(t *testing.T) {
 	var actual []int
 	for position := range uint16(6) {
 		driver := newScriptedDriver(13)
-		driver.machine.config.Position = position
 		driver.setBehavior(dead, 0, 2)
 		upload := driver.startUpload()
+		upload.operation.request.Position = position
 		upload.attempts[0].Finish(upload.now, VerdictFailed)
 		upload.runFor(0)
 		actual = append(actual, slices.Index(driver.order, upload.attempts[1].Gateway))

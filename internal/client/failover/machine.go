@@ -22,8 +22,6 @@ import (
 // Config describes one workstation.
 type Config struct {
 	Hospital string
-	// Position is uniform over the workstations of a hospital, and selects among the gateways of Request.Spread.
-	Position uint16
 	// SilenceTimeout is the time without a heartbeat after which the driver reports VerdictSilent.
 	SilenceTimeout time.Duration
 	// GetTopology returns the gateways that the workstation knows now.

@@ -25,6 +25,8 @@ type Request struct {
 	GracePeriod, CheckInTimeout, DeliveryTime, MaxHoldTime time.Duration
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
+	// Position is uniform over the workstations of a hospital, and selects among those validators.
+	Position uint16
 	// hospitals gives the link rates by which an upload prefers one remote gateway to another.
 	hospitals []membership.Hospital
 }
@@ -35,6 +37,7 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetVectorLength())
 	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
 	request.hospitals = opening.Hospitals
+	request.Spread = ComputeUploadSpread(own.Quota)
 	request.GracePeriod = time.Duration(settings.GracePeriod)
 	request.CheckInTimeout = time.Duration(settings.CheckInTimeout)
 	request.DeliveryTime = bounds.GetDeliveryTime(own)

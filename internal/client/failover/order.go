@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -71,36 +72,37 @@ func (topology Topology) ListRemoteGateways(round uint64, hospital string) []Gat
 	return order
 }
 
-// preferFastLinks sorts order by each gateway's rank in it, divided by its hospital's approved link rate. So equal
-// rates keep the order, and a gateway's share of the first ranks is about proportional to its rate. No rate counts for
-// more than the (f+1)-th highest, so the hospitals neither meet at one validator nor use only faulty ones.
+// preferFastLinks sorts order by the number of times that each hospital's approved link rate can be doubled within the
+// (f+1)-th highest. So similar rates keep the order, and the hospitals neither meet at one validator nor use only
+// faulty ones. A slower validator gets no share, because the shards already take the same bytes of each downlink.
 func preferFastLinks(order []Gateway, hospitals []membership.Hospital) {
-	rates := map[string]int64{}
+	rates := map[string]uint32{}
 	for _, hospital := range membership.ListValidators(hospitals) {
-		rates[hospital.Name] = int64(hospital.GetLinkMbitPerSecond())
+		rates[hospital.Name] = hospital.GetLinkMbitPerSecond()
 	}
 	if len(rates) == 0 {
 		return
 	}
 	maxRate := slices.Sorted(maps.Values(rates))[len(rates)-identity.GetThreshold(len(rates))]
-	keys := make(map[string]float64, len(order))
-	for index, gateway := range order {
+	countDoublings := func(gateway Gateway) int {
 		// A validator of a later epoch than hospitals has the default rate.
 		rate := cmp.Or(rates[gateway.Hospital], membership.DefaultLinkMbitPerSecond)
-		keys[gateway.Hospital] = float64(index+1) / float64(min(rate, maxRate))
+		return bits.Len32(max(1, maxRate/rate))
 	}
-	slices.SortStableFunc(order, func(left, right Gateway) int {
-		return cmp.Compare(keys[left.Hospital], keys[right.Hospital])
-	})
+	slices.SortStableFunc(order, func(left, right Gateway) int { return countDoublings(left) - countDoublings(right) })
 }
 
-// Values of Request.Spread. A slow path, or a gateway that two hospitals share, then leaves no link idle.
-const (
-	// UploadSpread is small because each gateway that a hospital uses disperses batches of its own.
-	UploadSpread = 3
-	// DownloadSpread uses all validators, because a download needs no chain.
-	DownloadSpread = math.MaxInt
-)
+// DownloadSpread is a Request.Spread that uses all validators, because a download needs no chain.
+const DownloadSpread = math.MaxInt
+
+// ComputeUploadSpread returns the Request.Spread of the uploads of a hospital with quota workstations. With a wide
+// spread, no gateway gets more than one hospital's bytes when f fail. But each gateway disperses a batch of its own,
+// which costs as much as three uploads (journal/silent-validators.md).
+func ComputeUploadSpread(quota int) int {
+	// minSpread keeps the hospital's link busy beside one slow path.
+	const minSpread, maxSpread, minUploadsPerGateway = 3, 8, 5
+	return min(max(minSpread, quota/minUploadsPerGateway), maxSpread)
+}
 
 // SpreadOrder deals order into spread lists and joins them, starting with the list of the workstation at position.
 func SpreadOrder(order []Gateway, spread int, position uint16) (dealt []Gateway) {

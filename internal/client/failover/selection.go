@@ -127,7 +127,7 @@ func (operation *Operation) listRemoteCandidates(topology Topology) []*candidate
 	config := &operation.machine.config
 	order := topology.ListRemoteGateways(operation.request.Round, config.Hospital)
 	preferFastLinks(order, operation.request.hospitals)
-	for _, gateway := range SpreadOrder(order, operation.request.Spread, config.Position) {
+	for _, gateway := range SpreadOrder(order, operation.request.Spread, operation.request.Position) {
 		if !operation.hasRefused[gateway.Key] {
 			candidates = append(candidates, operation.getCandidate(gateway))
 		}

@@ -37,9 +37,9 @@ const (
 	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. After
 	// StallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
 	maxOwnUploadCount = 64
-	// maxRemoteUploadCount uploads of a remote hospital run at once at each of its gateways. When 38 shared one link,
-	// congestion control starved some of them for longer than all the others took (journal/failover.md).
-	maxRemoteUploadCount = 4
+	// maxRemoteUploadCount uploads of a remote hospital run at once at each of its up to 8 gateways. When 38 shared one
+	// link, congestion control starved some of them for longer than all the others took (journal/failover.md).
+	maxRemoteUploadCount = 2
 
 	// A validator that spends its ledger quota gets no notice, share or vote ordered in that round. So its four
 	// accounts share three quarters of the payloads, and remote workstations get few of the bytes.

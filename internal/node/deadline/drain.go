@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -22,6 +23,8 @@ type gatewayState struct {
 	isDrained, isBusy, hasWaitingWorkstations bool
 	// mayHaveLostRequests is set for a gateway that was in service when the phase began, or later.
 	mayHaveLostRequests bool
+	// restartTimeout is for how long after the deadline its workstations may need it to return or to be replaced.
+	restartTimeout time.Duration
 	// silence is the time since its last heartbeat in service, and waited that since the deadline. Neither includes
 	// the pauses of this validator.
 	silence, waited       time.Duration
@@ -46,7 +49,7 @@ func isAwaited(gateway gatewayState) bool {
 	// A workstation notices the failure only with its request, which may be just before the deadline. Its gateway may
 	// also be restarting.
 	return gateway.hasMissingWorkstation && gateway.mayHaveLostRequests &&
-		gateway.waited < gateway.silenceTimeout && gateway.silence < 2*gateway.silenceTimeout
+		gateway.waited < gateway.restartTimeout && gateway.silence < 2*gateway.silenceTimeout
 }
 
 // ListHolds returns the hospital of each gateway that the last UpdateNotice waited for. The caller must not keep it.
@@ -70,14 +73,21 @@ func (timer *Timer) updateHolds(own peers.Status) {
 		}
 		servedAt, silence := timer.peers.GetLastService(key, now)
 		isConnected := timer.peers.IsConnectedAt(key, now)
+		hospital := &state.Membership.Hospitals[gateway.GetHospital()]
+		restartTimeout := silenceTimeout
+		if timer.hasGatewayInService(hospital) {
+			// The workstations reach the hospital's other gateway after 1 s, so none needs this one to restart.
+			restartTimeout = timer.peers.ScaleTimeout(peers.OverdueTimeout)
+		}
 		if isAwaited(gatewayState{
-			isSuspended:            state.Membership.Hospitals[gateway.GetHospital()].IsSuspended,
+			isSuspended:            hospital.IsSuspended,
 			hasMissingWorkstation:  state.CountMissing(gateway.GetHospital()) > 0,
 			mayServeRemote:         mayServeRemote && !state.Committee.IsLightGateway(gateway),
 			isDrained:              status.IsDrained(state.Domain.Round, timer.phase),
 			isBusy:                 status.IsBusyIn(state.Domain.Round, timer.phase) && isConnected,
 			hasWaitingWorkstations: isCheckIn && status.HasWaitingWorkstations && isConnected,
 			mayHaveLostRequests:    servedAt.After(servedSince),
+			restartTimeout:         restartTimeout,
 			silence:                silence,
 			waited:                 timer.getUsedGrace(now),
 			silenceTimeout:         silenceTimeout,
@@ -88,20 +98,24 @@ func (timer *Timer) updateHolds(own peers.Status) {
 	}
 }
 
+func (timer *Timer) hasGatewayInService(hospital *membership.Hospital) bool {
+	now := timer.host.Now()
+	keys := []identity.PublicKey{hospital.Key, hospital.Standby.Key}
+	return slices.ContainsFunc(keys, func(key identity.PublicKey) bool {
+		servedAt, _ := timer.peers.GetLastService(key, now)
+		return now.Sub(servedAt) < timer.peers.GetContactTimeout()
+	})
+}
+
 // updateRemoteUploads reports whether a validator's hospital has a missing workstation, and records the uploads that
 // such hospitals without a gateway have to send to others. The record never shrinks, so neither does a bound.
 func (timer *Timer) updateRemoteUploads() (isAnyMissing bool) {
 	state := timer.state
-	now := timer.host.Now()
-	isInService := func(key identity.PublicKey) bool {
-		servedAt, _ := timer.peers.GetLastService(key, now)
-		return now.Sub(servedAt) < timer.peers.GetContactTimeout()
-	}
 	for index := range state.Committee.Keys {
 		hospital := &state.Membership.Hospitals[index]
 		missingCount := state.CountMissing(identity.HospitalIndex(index))
 		isAnyMissing = isAnyMissing || missingCount > 0
-		if missingCount > 0 && !isInService(hospital.Key) && !isInService(hospital.Standby.Key) {
+		if missingCount > 0 && !timer.hasGatewayInService(hospital) {
 			timer.remoteUploadCount = max(timer.remoteUploadCount, missingCount)
 			timer.remoteSendTime = max(timer.remoteSendTime, timer.bounds.GetRemoteUploadTime(hospital, missingCount))
 		}

@@ -50,7 +50,7 @@ func TestIsAwaited(t *testing.T) {
 			isSuspended: test.flags&suspended != 0, isDrained: test.flags&drained != 0,
 			isBusy:                 test.flags&busy != 0,
 			hasWaitingWorkstations: test.flags&waiting != 0, mayHaveLostRequests: test.flags&served != 0,
-			silence: test.silence, waited: test.waited, silenceTimeout: timeout, bound: bound,
+			silence: test.silence, waited: test.waited, silenceTimeout: timeout, restartTimeout: timeout, bound: bound,
 		})
 		if actual != test.expected {
 			t.Errorf("%s: isAwaited is %t, expected %t", name, actual, test.expected)

@@ -125,3 +125,18 @@ func TestSilentGatewayBesideAStandbyDelaysOnlyOneRound(t *testing.T) {
 		t.Errorf("the second round ends %v after its deadline, expected at most 1s", delay)
 	}
 }
+
+func TestStandbyShortensTheWaitForAGatewayThatFailedBeforeTheDeadline(t *testing.T) {
+	t.Parallel()
+	const expected = 3 * time.Second
+	cluster := newOutageCluster(t)
+	absent := cluster.active[2]
+	absent.Home.AddStandby()
+	cluster.RunFor(time.Second)
+	deadline := cluster.crashGateway(absent, -9*time.Second)
+	observer, number := cluster.Validators[0].Node, absent.GetRound()
+	cluster.WaitUntil("the next round", func() bool { return observer.GetStatus().Round > number })
+	if actual := cluster.GetTime().Sub(deadline); actual < expected || actual > expected+time.Second {
+		t.Errorf("the round ends %v after the deadline, expected %v", actual, expected)
+	}
+}

@@ -13,7 +13,6 @@ type operation struct {
 	round uint64
 	// phaseLength is the time from the start to failover.Request.PhaseEnd.
 	phaseLength time.Duration
-	spread      int
 	// uploadOpening is set for an upload.
 	uploadOpening *protocol.Opening
 	isCheckIn     bool
@@ -63,7 +62,7 @@ func (workstation *workstation) drawStallTimeout(world *world) time.Duration {
 // runWithFailover returns the response that settles options, or nil after a dropout.
 func (workstation *workstation) runWithFailover(caller *actor, options operation) *protocol.Response {
 	request := failover.Request{
-		Round: options.round, Timeout: workstation.drawStallTimeout(caller.world), Spread: options.spread,
+		Round: options.round, Timeout: workstation.drawStallTimeout(caller.world),
 		GracePeriod: time.Duration(caller.schedule.Settings.GracePeriod),
 	}
 	if caller.schedule.UsesClientTimeouts && options.phaseLength > 0 {

@@ -215,7 +215,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 func (current *participation) submitUpdate(actor *actor) *protocol.Response {
 	response := current.runWithFailover(actor, operation{
 		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
-		spread: failover.UploadSpread, phaseLength: current.uploadEnd - actor.Elapsed,
+		phaseLength:   current.uploadEnd - actor.Elapsed,
 		uploadOpening: current.opening,
 	})
 	if response == nil || response.Refusal != nil {
