@@ -223,7 +223,7 @@ func (mesh *Mesh) setPeers(addresses map[identity.PublicKey]string, maxBodyBytes
 	previousPeers, peers := *mesh.peers.Load(), make(map[identity.PublicKey]*peer, len(addresses))
 	hospitalCount := mesh.countHospitals(addresses)
 	mesh.wideArea.SetValidatorCount(hospitalCount)
-	mesh.wideArea.LimitInitialRate(host.Rate(mesh.limitPolicy.SlowLinkBytesPerSecond))
+	mesh.wideArea.SetApprovedRate(host.Rate(mesh.limitPolicy.LinkBytesPerSecond))
 	for key, address := range addresses {
 		share := ratelimit.ComputeShare(hospitalCount, maxBodyBytes).WithMinRate(mesh.limitPolicy.PeerBytesPerSecond)
 		quota, isMember := mesh.limitPolicy.MemberQuotas[mesh.limitPolicy.FindHospital(key)]

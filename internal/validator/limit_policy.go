@@ -5,7 +5,6 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/transport/ratelimit"
@@ -25,8 +24,8 @@ func newLimitPolicy(access *core.Access, self identity.PublicKey) ratelimit.Poli
 	for _, hospital := range context.Membership.Hospitals {
 		if hospital.Name == policy.OwnHospital {
 			policy.OwnQuota = hospital.Quota
-			if hospital.GetLinkMbitPerSecond() < membership.DefaultLinkMbitPerSecond {
-				policy.SlowLinkBytesPerSecond = hospital.GetLinkBytesPerSecond()
+			if hospital.LinkMbitPerSecond != 0 {
+				policy.LinkBytesPerSecond = hospital.GetLinkBytesPerSecond()
 			}
 			if hospital.Key == self && !hospital.IsMember {
 				// The bounds of the deadlines assume that each validator gets its part of the approved link.

@@ -21,6 +21,8 @@ const (
 	// defaultShareDivisor reserves a sixteenth of a full link for wire.PriorityDefault, which includes the ledger's
 	// fetches.
 	defaultShareDivisor = 16
+	// minOrderedBytes is the size from which the memory and the verification of a shard matter.
+	minOrderedBytes = 4 << 20
 
 	classCount = int(wire.PriorityUrgent-wire.PrioritySpeculative) + 1
 )
@@ -36,6 +38,8 @@ type flow struct {
 	onAdmitted      func(sizeBytes int)
 	// onOverload, if not nil, withdraws the admitted bytes that have not been sent.
 	onOverload func()
+	// isOrdered marks a large shard on a downlink.
+	isOrdered bool
 }
 
 func (active *flow) getClass() int { return int(active.priority - wire.PrioritySpeculative) }
@@ -64,6 +68,8 @@ type bucket struct {
 	// isFull reports that a flow above wire.PrioritySpeculative waits for tokens.
 	isFull     bool
 	isTimerSet bool
+	// isExtraTurnDue gives the next turn of a large shard to the one with the fewest bytes left.
+	isExtraTurnDue bool
 }
 
 func newBucket(link *Link, linkRate, maxRate host.Rate, burstTime time.Duration) *bucket {
@@ -182,20 +188,46 @@ func (bucket *bucket) getStartTag(active *flow) int {
 	return max(active.account.finishTags[active.getClass()], bucket.virtualTimes[active.getClass()])
 }
 
+// selectShortestShard returns the large shard of the priority of next that has the fewest bytes left.
+func (bucket *bucket) selectShortestShard(next *flow) (shortest *flow) {
+	shortest = next
+	for _, other := range bucket.flows {
+		isShorter := other.sizeBytes-other.admittedBytes < shortest.sizeBytes-shortest.admittedBytes
+		if isShorter && other.isOrdered && other.priority == next.priority && other.countReadyBytes() > 0 {
+			shortest = other
+		}
+	}
+	return shortest
+}
+
 func (bucket *bucket) admitFlow(next *flow) {
+	// With every second turn for the shortest one, large shards end one after another, and the incomplete ones hold at
+	// most a quarter of all their bytes. A strict order would add the whole wait to the time of a slow sender.
+	isExtraTurn := next.isOrdered && bucket.isExtraTurnDue
+	if next.isOrdered {
+		bucket.isExtraTurnDue = !isExtraTurn
+	}
+	if isExtraTurn {
+		next = bucket.selectShortestShard(next)
+	}
 	sizeBytes := next.countReadyBytes()
 	// Peers can cause debt at will, so it takes half of the rate at most.
 	payment := min(bucket.debt, float64(sizeBytes))
 	bucket.debt -= payment
 	bucket.tokens -= float64(sizeBytes) + payment
 	bucket.totalBytes += sizeBytes
+	if bucket.isFull {
+		bucket.estimator.approved.raiseLevel(bucket.refilledAt, bucket.getRate(), sizeBytes)
+	}
 	bucket.defaultDebt = max(bucket.defaultDebt-sizeBytes, 0)
 	if next.priority == wire.PriorityDefault {
 		bucket.defaultDebt = (defaultShareDivisor - 1) * sizeBytes
 	}
-	startTag := bucket.getStartTag(next)
-	bucket.virtualTimes[next.getClass()] = startTag
-	next.account.finishTags[next.getClass()] = startTag + sizeBytes
+	if !isExtraTurn {
+		startTag := bucket.getStartTag(next)
+		bucket.virtualTimes[next.getClass()] = startTag
+		next.account.finishTags[next.getClass()] = startTag + sizeBytes
+	}
 	// Flows of one peer have equal tags, and take turns through their order.
 	bucket.removeFlow(next)
 	bucket.flows = append(bucket.flows, next)

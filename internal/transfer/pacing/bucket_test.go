@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/testing/ratednet"
 	"tavora.example/fedledger/internal/transfer/pacing"
 	"tavora.example/fedledger/internal/wire"
@@ -115,5 +116,24 @@ func TestDownlinkIsFullBeforeItIsMeasuredButNotThroughFaultyPeers(t *testing.T) 
 		if actual != expected {
 			t.Errorf("IsDownlinkFull is %t with %d senders, expected %t", actual, senderCount, expected)
 		}
+	}
+}
+
+func TestLargeShardsEndOneAfterAnotherOnAFullDownlink(t *testing.T) {
+	const senderCount, sizeBytes = 20, 5 << 20
+	network := newConfiguredNetwork(senderCount + 1)
+	network.local.Link.StartRound(sizeBytes)
+	linkTime := host.Rate(0.9 * 100 * mbit).ComputeTime(senderCount * sizeBytes)
+	// The last sender's own link needs two thirds of that time.
+	*network.peers[senderCount-1].Site = *ratednet.NewSite(int(1.5 * sizeBytes / linkTime.Seconds()))
+	var endTimes []time.Duration
+	for _, peer := range network.peers {
+		message := network.newMessage(wire.KindShardDelivery, wire.PriorityQuorum)
+		peer.Send(network.local, message, sizeBytes, latency, func() { endTimes = append(endTimes, network.Elapsed) })
+	}
+	network.RunUntil(time.Minute, func() bool { return len(endTimes) == senderCount })
+	median, last := endTimes[senderCount/2-1], endTimes[senderCount-1]
+	if median > linkTime*4/5 || last > linkTime*8/7 {
+		t.Errorf("half of the shards took %v and all %v, expected at most 4/5 and 8/7 of %v", median, last, linkTime)
 	}
 }

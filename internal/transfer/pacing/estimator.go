@@ -24,6 +24,7 @@ const (
 type estimator struct {
 	capacity   host.Rate
 	floor      floor
+	approved   approvedRate
 	isMeasured bool
 	// queuedCapacity averages the capacity over the samples with a queue near targetQueue since the last idleTime.
 	// Without such a sample it is 0.
@@ -45,7 +46,7 @@ func newEstimator() estimator {
 }
 
 func (estimator *estimator) getCapacity() host.Rate {
-	return max(estimator.capacity, estimator.floor.getRate())
+	return max(estimator.capacity, estimator.floor.getRate(), estimator.approved.level)
 }
 
 func (estimator *estimator) setCapacity(capacity host.Rate) {
@@ -54,9 +55,23 @@ func (estimator *estimator) setCapacity(capacity host.Rate) {
 	estimator.isMeasured = true
 }
 
+// setApprovedRate also lowers the initial rate, which could leave the estimate far too low for a round
+// (journal/trial-of-deadlines.md).
+func (estimator *estimator) setApprovedRate(rate host.Rate) {
+	if rate == estimator.approved.limit {
+		return
+	}
+	estimator.approved = approvedRate{limit: rate}
+	if !estimator.isMeasured && rate > 0 {
+		estimator.approved.level = rate
+		estimator.capacity = rate
+		estimator.floor = newFloor(rate)
+	}
+}
+
 func (estimator *estimator) getRate(now time.Time) host.Rate {
 	if now.Before(estimator.expiresAt) {
-		return estimator.rate
+		return max(estimator.rate, estimator.approved.level)
 	}
 	return estimator.getCapacity()
 }
@@ -71,6 +86,7 @@ func (estimator *estimator) addSample(now time.Time, added sample, reactionTime 
 	if added.isQueued() || added.throughput >= usedFactor*min(estimator.capacity, estimator.getRate(now)) {
 		estimator.updateCapacity(added)
 	}
+	estimator.approved.addSample(now, added, estimator.capacity)
 	rate := estimator.capacity * (1 + estimator.probeGain + host.Rate(targetQueue-added.queue)/host.Rate(reactionTime))
 	if throughput := estimator.floor.addSample(added, rate, estimator.capacity); throughput > 0 {
 		if !estimator.isMeasured {
@@ -131,6 +147,7 @@ func (estimator *estimator) assumeSymmetry(downlink *estimator) {
 	}
 	if !estimator.isMeasured {
 		estimator.setCapacity(downlink.capacity)
+		estimator.approved.level = 0
 	}
 	estimator.floor.base = max(estimator.floor.base, downlink.floor.base)
 }

@@ -91,6 +91,7 @@ func (inflow *Inflow) Begin(offer Offer, kind wire.Kind, messageType wire.Messag
 	inflow.sequence = offer.Sequence
 	inflow.sizeBytes = sizeBytes
 	inflow.receivedBytes = 0
+	inflow.isOrdered = kind == wire.KindShardDelivery && sizeBytes >= minOrderedBytes
 	inflow.priority = peer.chargeQuota(offer, messageType, sizeBytes)
 	// The sender writes the prefix without a grant.
 	inflow.admittedBytes = max(min(offer.PrefixBytes, sizeBytes), 0)

@@ -4,7 +4,8 @@
 // Each direction has a token bucket (bucket.go). That of the uplink admits the chunks that an Outflow writes. That of
 // the downlink admits the grants with which an Inflow lets its sender write them. Tokens refill with time, so a peer
 // that stalls occupies nothing. The chunks themselves measure the link (sample.go). Each rate keeps a short queue
-// (estimator.go), as far as that leaves it a share against other traffic (floor.go).
+// (estimator.go), as far as that leaves it a share against other traffic (floor.go), and all that the link carries of
+// its approved rate (approved_rate.go).
 //
 // The package does no I/O and reads only the Clock that it is given, so the transport and the simulator both run it.
 package pacing
@@ -64,17 +65,12 @@ func (link *Link) SetValidatorCount(validatorCount int) {
 	link.validatorCount = validatorCount
 }
 
-// LimitInitialRate lowers the rate of each direction to rate, unless it is measured or rate is 0. A start far above
-// the link's rate can leave the estimate far too low for the round (journal/trial-of-deadlines.md).
-func (link *Link) LimitInitialRate(rate host.Rate) {
+// SetApprovedRate sets the rate that the ledger has approved for both directions, or 0 if it states none.
+func (link *Link) SetApprovedRate(rate host.Rate) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	for _, estimator := range []*estimator{&link.uplink.estimator, &link.downlink.estimator} {
-		if !estimator.isMeasured && rate > 0 && rate < estimator.capacity {
-			estimator.capacity = rate
-			estimator.floor = newFloor(rate)
-		}
-	}
+	link.uplink.estimator.setApprovedRate(rate)
+	link.downlink.estimator.setApprovedRate(rate)
 }
 
 // StartRound renews each peer's quota of the bytes that it may send unasked. Further ones get only an idle downlink.

@@ -32,8 +32,8 @@ type Policy struct {
 	MaxBodyBytes, ShardBytes int
 	// PeerBytesPerSecond is the least rate at which a validator lets each peer send, or 0 at a light gateway.
 	PeerBytesPerSecond int64
-	// SlowLinkBytesPerSecond is the own hospital's approved link rate if that is below the default, and otherwise 0.
-	SlowLinkBytesPerSecond int64
+	// LinkBytesPerSecond is the own hospital's approved link rate, or 0 if the ledger states none.
+	LinkBytesPerSecond int64
 	// GetHospital returns the name of the hospital that key belongs to, or "" for an auditor.
 	GetHospital func(key identity.PublicKey) string
 	OwnHospital string
