@@ -19,6 +19,8 @@ const (
 	// minSealInterval holds on fast links too, because each batch also costs every validator a sync and a certificate
 	// (journal/sealing-rule.md).
 	minSealInterval = 5250 * time.Millisecond
+	// longBatchPauseDivisor gives the part of a long batch's time for which it waits after the last request.
+	longBatchPauseDivisor = 4
 	// receiptMargin is added to the time that the gateway states for a receipt. It covers f changes of leader.
 	receiptMargin = 24 * time.Second
 

@@ -132,6 +132,13 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	sendRate := sealer.Host.GetLinkRates().Send
 	rule.sendTime = computeSendTime(sealer.Round, sendRate)
 	rule.batchTime = computeBatchTime(sealer.Round, sendRate, sealer.Peers)
+	if rule.batchTime > sealer.getGracePeriod() {
+		rule.cutoff = sealer.computeCutoff()
+		// The missing workstations of remote hospitals are usually at other gateways.
+		if !sealer.isRemote(hospital) {
+			rule.longPause = rule.batchTime / longBatchPauseDivisor
+		}
+	}
 	// Every validator receives every batch, so the interval grows with the number of hospitals.
 	budget := min(limit, max(1, sealer.getAccount(hospital).GetBudget(sealer.Round)))
 	rule.interval = rule.interval * time.Duration(limit) / time.Duration(budget)
@@ -146,7 +153,7 @@ func (sealer *sealer) estimateReceiptDelay(hospital identity.HospitalIndex) time
 	_, deadline := sealer.Timer.GetWindow()
 	rule := sealer.getSealingRule(hospital)
 	rule.freeSlotCount-- // Another batch may take a slot during this upload.
-	sealTime := getEarlier(deadline, getLater(now.Add(rule.interval), rule.computeAccrualTime(now)))
+	sealTime := getEarlier(deadline, getLater(now.Add(rule.computeLongestWait()), rule.computeAccrualTime(now)))
 	// The batch may follow another one on the link, which may not be measured yet or may just have become slower.
 	own := &sealer.Round.Membership.Hospitals[sealer.Hospital]
 	batchTime := max(rule.batchTime, sealer.bounds.GetBatchTime(own))

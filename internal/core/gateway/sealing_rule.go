@@ -49,7 +49,10 @@ type sealingRule struct {
 	// for check-ins.
 	sendTime, batchTime time.Duration
 	// graceEnd is the end of the grace period.
-	graceEnd      time.Time
+	graceEnd time.Time
+	// cutoff is zero unless batchTime exceeds the grace period. Such a batch waits longPause after the last request.
+	cutoff        time.Time
+	longPause     time.Duration
 	freeSlotCount int
 	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
 	isDue, isDispersing bool
@@ -64,6 +67,9 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	slotAt := rule.computeAccrualTime(waiting.oldestReadyAt)
 	if waiting.isRebuilding || waiting.isComplete {
 		return slotAt, true
+	}
+	if !rule.cutoff.IsZero() {
+		return getLater(rule.computeLongBatchSealTime(waiting), slotAt), !rule.isDispersing
 	}
 	sealTime = rule.origin.Add(waiting.oldestReadyAt.Sub(rule.origin).Truncate(rule.interval) + rule.interval)
 	pauseEnd := waiting.lastRequestAt.Add(rule.computePause(waiting))
@@ -80,6 +86,29 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 	sealTime = getEarlier(sealTime, rule.getLatestSealTime(waiting.oldestReadyAt))
 	// During a dispersal another batch would only queue, so a slow link sets its own pace, without an estimate.
 	return getLater(sealTime, slotAt), !rule.isDispersing
+}
+
+// computeLongBatchSealTime applies if a batch takes longer than the grace period. A second batch would take as long
+// again, so the first waits for the uploads in progress, and longer for further ones.
+func (rule sealingRule) computeLongBatchSealTime(waiting backlog) time.Time {
+	sealTime := waiting.oldestReadyAt.Add(max(rule.interval, rule.batchTime))
+	if waiting.arrivingCount == 0 {
+		pause := max(rule.computePause(waiting), rule.longPause)
+		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(pause))
+	}
+	// A batch that is still in transit at the cutoff would delay the one that takes all punctual updates.
+	if waiting.oldestReadyAt.Before(rule.cutoff) && sealTime.Add(rule.batchTime).After(rule.cutoff) {
+		return rule.cutoff
+	}
+	return getEarlier(sealTime, rule.getLatestSealTime(waiting.oldestReadyAt))
+}
+
+// computeLongestWait returns for how long an update may wait for others, apart from the wait for a slot.
+func (rule sealingRule) computeLongestWait() time.Duration {
+	if rule.cutoff.IsZero() {
+		return rule.interval
+	}
+	return max(rule.interval, rule.batchTime) + rule.batchTime
 }
 
 // getLatestSealTime returns the last time at which a batch crosses the link within the grace period. For a submission

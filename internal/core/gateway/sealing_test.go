@@ -259,7 +259,7 @@ func TestSealingFollowsTheCertificatesAndNotTheEstimatedRate(t *testing.T) {
 		estimatedTime, actualTime time.Duration
 		expectedSizes             []int
 	}{
-		"low estimate":  {30 * time.Second, nodetest.Latency, []int{5, 5, 4}},
+		"low estimate":  {9 * time.Second, nodetest.Latency, []int{5, 5, 4}},
 		"high estimate": {time.Second, 12 * time.Second, []int{5, 9}},
 	} {
 		t.Run(name, func(t *testing.T) {

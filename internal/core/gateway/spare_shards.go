@@ -16,8 +16,9 @@ func (deliverer *deliverer) mayHoldSpareShards() bool {
 		deliverer.Host.Now().Before(deliverer.computeCutoff())
 }
 
-// updateSpareShards sends the spare shards of sealed once its certificate is overdue, or it is a head that no waiting
-// update will supersede.
+// updateSpareShards sends the spare shards of sealed once its certificate is overdue, or no update will supersede
+// it: no workstation is left, or it is a head and none is waiting. The close needs the head at k+f validators, so their
+// downlinks should not idle until the certificate.
 func (deliverer *deliverer) updateSpareShards(sealed *bundle) {
 	isNeeded := sealed.delivery.disperser.IsIdle() && len(sealed.delivery.payloads) == 0
 	if sealed.state == bundleFinalized {
@@ -25,6 +26,7 @@ func (deliverer *deliverer) updateSpareShards(sealed *bundle) {
 			return submission.hospital == sealed.hospital
 		})
 	}
+	isNeeded = isNeeded || deliverer.isLastBatch(sealed)
 	if !isNeeded && deliverer.mayHoldSpareShards() {
 		return
 	}
@@ -36,4 +38,13 @@ func (deliverer *deliverer) updateSpareShards(sealed *bundle) {
 	for _, ancestor := range slices.Backward(chain) {
 		ancestor.delivery.disperser.ReleaseSpareParts()
 	}
+}
+
+// isLastBatch reports whether sealed and its ancestors hold all missing workstations of its chain.
+func (deliverer *deliverer) isLastBatch(sealed *bundle) bool {
+	missingCount := deliverer.countMissing(sealed.hospital)
+	for ancestor := sealed; ancestor != nil && ancestor.state != bundleFinalized; ancestor = ancestor.parent {
+		missingCount -= len(ancestor.submissions)
+	}
+	return missingCount <= 0
 }

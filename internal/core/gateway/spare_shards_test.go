@@ -93,3 +93,23 @@ func TestSpareShardsAreSentWhenAnotherGatewayCreditsTheLastWorkstation(t *testin
 		t.Errorf("validator 3 got %d shards of the head, expected 1", shardCount)
 	}
 }
+
+func TestSpareShardsOfTheLastBatchDoNotWaitForItsCertificate(t *testing.T) {
+	cluster := startSubmitPhase(t, 2, usePhaseLength(45*time.Second))
+	gateway := cluster.Validators[0]
+	gateway.LinkRates.Send = computeRate(6 * time.Second)
+	shardCounts := map[int]int{}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardDelivery && len(envelope.Message.Body) > 0 {
+			shardCounts[envelope.To]++
+			envelope.Delay = 5 * time.Second
+		}
+	}
+	for _, workstation := range cluster.Workstations[:2] {
+		workstation.StartUpload(gateway)
+	}
+	cluster.RunFor(time.Second / 2)
+	if shardCounts[3] != 1 {
+		t.Errorf("validator 3 was sent %d shards, expected 1", shardCounts[3])
+	}
+}

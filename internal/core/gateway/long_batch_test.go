@@ -1,0 +1,45 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// A batch takes 20 s, so the cutoff is 30 s before the deadline of 75 s.
+func TestSealingOfABatchThatOutlastsTheGracePeriod(t *testing.T) {
+	const second = time.Second
+	for name, test := range map[string]struct {
+		times         []time.Duration
+		expectedSizes []int
+		maxWait       time.Duration
+	}{
+		"pauses in a burst": {append(listTimes(38, 0, 0), 4*second, 8*second), []int{40}, 9 * second},
+		"dropouts":          {listTimes(38, 0, 0), []int{38}, 6 * second},
+		"steady arrivals":   {listTimes(12, 3*second/2, 3*second), []int{7, 5}, 23 * second},
+		"before the cutoff": {append(listTimes(36, 25*second, 0), 43*second), []int{37}, 21 * second},
+		"after the cutoff":  {listTimes(2, 47*second, 4*second), []int{2}, 12 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startHospital(t, usePhaseLength(75*second))
+			cluster.Validators[0].LinkRates.Send = computeRate(20 * second)
+			if actual := runArrivals(cluster, test.times); actual > test.maxWait {
+				t.Errorf("a receipt took %v, expected at most %v", actual, test.maxWait)
+			}
+			requireBatchSizes(t, cluster, test.expectedSizes...)
+		})
+	}
+}
+
+func TestStatedReceiptTimeCoversTheWaitOfALongBatch(t *testing.T) {
+	const batchTime = 20 * time.Second
+	cluster := startHospital(t, usePhaseLength(2*time.Minute))
+	cluster.Validators[0].LinkRates.Send = computeRate(batchTime)
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
+	// An update waits for others, then for the cutoff, then for the previous batch, and then for its own.
+	actual := cluster.Validators[0].Call(cluster.Workstations[0].Key, request).ReceiptWithin
+	if expected := 4*batchTime + 20*time.Second; actual < expected {
+		t.Errorf("the stated time is %v, expected at least %v", actual, expected)
+	}
+}
