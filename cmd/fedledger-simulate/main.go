@@ -33,6 +33,7 @@ type options struct {
 	hasCoalition         bool
 	hasInvestigations    bool
 	hasSlowLinks         bool
+	hasRelays            bool
 	profilePath          string
 }
 
@@ -74,6 +75,7 @@ func newCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("stalls", "standbys", "members", "growth", "short", "coalition")
 	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
+	flags.BoolVar(&selected.hasRelays, "relays", false, "make gateways use relays; without effect beside --links")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	cli.RequireDecimalFlags(command)
 	return command
@@ -119,6 +121,8 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 	}
 	if selected.hasSlowLinks {
 		schedule.DrawLinkRates()
+	} else if selected.hasRelays {
+		schedule.UseRelays()
 	}
 	return schedule
 }

@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/relay"
 	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/host"
@@ -178,12 +179,17 @@ func (light *Node) enterRound(fetched *answer) {
 	}
 	if light.roles != nil {
 		light.roles.closeGateway()
+		light.roles.relays.Close()
 		light.endedView = light.roles.view
 	}
 	self := identity.GatewayIndex(index)
 	view := round.NewHospitalView(&opening.Opening, self.GetHospital(), first.Enrollment)
 	light.roles = &roles{
 		light: light, self: self, opening: fetched, view: view, eventCount: 1, audit: light.newEventAudit(view, first),
+		relays: relay.NewSender(relay.Config{
+			Host: light.Host, TimeoutFactor: light.TimeoutFactor, Round: view.Context,
+			IsReachable: light.peers.IsReachable, Self: self,
+		}),
 	}
 	light.addressSearch.former = light.listFormerAddresses(auditlog.ListEpochValidators(opening.Hospitals))
 	light.context = view.Context

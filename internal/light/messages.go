@@ -53,10 +53,20 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 func (light *Node) routeToGateway(from identity.PublicKey, message wire.Message) error {
 	roles := light.roles
 	index := light.context.Committee.FindIndex(from)
-	if roles == nil || roles.gateway == nil || index < 0 {
+	if roles == nil || index < 0 {
 		return nil
 	}
 	validator := identity.ValidatorIndex(index)
+	switch message.Kind {
+	case wire.KindFragmentReport:
+		roles.relays.HandleReport(validator, wire.GetHeader[protocol.FragmentReport](message))
+		return nil
+	case wire.KindAcknowledgement:
+		roles.relays.HandleReply(validator, wire.GetHeader[protocol.DeliveryReply](message))
+	}
+	if roles.gateway == nil {
+		return nil
+	}
 	switch message.Kind {
 	case wire.KindAcknowledgement:
 		return roles.gateway.HandleReply(validator, wire.GetHeader[protocol.DeliveryReply](message))

@@ -3,6 +3,7 @@ package light
 import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/relay"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -17,6 +18,7 @@ type roles struct {
 	view       *round.HospitalView
 	eventCount uint64
 	audit      eventAudit
+	relays     *relay.Sender
 	// timer, outbox and gateway serve view.Phase. They are nil in PhaseRecovery, and until the roster has arrived.
 	timer   *timer
 	outbox  *outbox
@@ -91,6 +93,7 @@ func (roles *roles) openGateway() {
 		Ledger:            roles.outbox,
 		Progress:          view,
 		Timer:             roles.timer,
+		Relays:            roles.relays,
 		Peers:             light.peers,
 		RequestUpdate:     light.updates.Request,
 		TimeoutFactor:     light.TimeoutFactor,

@@ -39,6 +39,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindCheckInProbe:        {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: scalar},
+		wire.KindFragmentReport:      {Decode: wire.DecodeAs[protocol.FragmentReport], Limits: scalar},
 		wire.KindEvents:              {Decode: wire.DecodeAs[round.EventReport], Limits: events},
 		wire.KindDecline:             {Decode: wire.DecodeAs[wire.Kind], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},
@@ -48,6 +49,8 @@ func listMessageTypes() wire.MessageTypes {
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
+		wire.KindPiece:         {Decode: wire.DecodeAs[protocol.Piece], Limits: scalar, Body: shard, IsRelayed: true},
+		wire.KindFragment:      {Decode: wire.DecodeAs[protocol.Fragment], Limits: scalar, Body: shard, IsRelayed: true},
 
 		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Excerpt], Limits: excerpt, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},
@@ -73,6 +76,8 @@ func listMessageTypes() wire.MessageTypes {
 		// A check-in that waited for sums would hold up the payloads behind it, and so the ledger.
 		wire.KindCheckInDelivery: wire.PriorityUrgent,
 		wire.KindShardDelivery:   wire.PriorityQuorum,
+		wire.KindPiece:           wire.PriorityQuorum,
+		wire.KindFragment:        wire.PriorityQuorum,
 		wire.KindShardResponse:   wire.PriorityRound,
 		wire.KindShardSum:        wire.PriorityModel,
 		wire.KindArtifact:        wire.PriorityModel,

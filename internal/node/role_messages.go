@@ -21,9 +21,22 @@ func (manager *roleManager) routeRoundMessage(key identity.PublicKey, message wi
 	case wire.KindCheckInDelivery:
 		return roles.custodian.HandleCheckIns(from, wire.GetHeader[protocol.CheckInDelivery](message))
 	case wire.KindShardDelivery:
-		return roles.custodian.HandleShard(from, wire.GetHeader[protocol.ShardDelivery](message), message.Body)
+		delivery := wire.GetHeader[protocol.ShardDelivery](message)
+		// The custodian defers or drops a delivery for another phase.
+		if len(delivery.FragmentDigests) > 0 && delivery.Round == manager.state.Domain.Round && manager.state.Roster != nil {
+			return roles.assembler.HandleAnnouncement(from, delivery)
+		}
+		return roles.custodian.HandleShard(from, delivery, message.Body)
+	case wire.KindPiece:
+		return roles.forwarder.HandlePiece(from, wire.GetHeader[protocol.Piece](message), message.Body)
+	case wire.KindFragment:
+		return roles.assembler.HandleFragment(wire.GetHeader[protocol.Fragment](message), message.Body)
 	case wire.KindCheckInProbe, wire.KindShardProbe:
-		roles.custodian.HandleProbe(from, wire.GetHeader[protocol.DeliveryProbe](message))
+		probe := wire.GetHeader[protocol.DeliveryProbe](message)
+		isAnswered := roles.assembler.HandleProbe(from, probe)
+		if !isAnswered {
+			roles.custodian.HandleProbe(from, probe)
+		}
 	case wire.KindShardRequest:
 		roles.custodian.HandleShardRequest(from, wire.GetHeader[protocol.ShardReference](message))
 	default:
@@ -40,7 +53,10 @@ func (manager *roleManager) routeValidatorMessage(
 ) error {
 	roles := manager.roles
 	switch message.Kind {
+	case wire.KindFragmentReport:
+		roles.relays.HandleReport(from, wire.GetHeader[protocol.FragmentReport](message))
 	case wire.KindAcknowledgement:
+		roles.relays.HandleReply(from, wire.GetHeader[protocol.DeliveryReply](message))
 		if roles.gateway != nil {
 			return roles.gateway.HandleReply(from, wire.GetHeader[protocol.DeliveryReply](message))
 		}

@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/core/relay"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/aggregator"
 	"tavora.example/fedledger/internal/node/custody"
@@ -26,6 +27,9 @@ type roles struct {
 	custodian    *custody.Custodian
 	aggregator   *aggregator.Aggregator
 	investigator *investigator.Investigator
+	relays       *relay.Sender
+	forwarder    *relay.Forwarder
+	assembler    *relay.Assembler
 	// timer and gateway serve phase. gateway is nil in PhaseRecovery.
 	phase   protocol.Phase
 	timer   *deadline.Timer
@@ -47,6 +51,9 @@ func (roles *roles) closeRound() {
 	roles.close()
 	roles.custodian.Close()
 	roles.investigator.Close()
+	roles.relays.Close()
+	roles.forwarder.Stop()
+	roles.assembler.Close()
 }
 
 // roleManager starts, advances and ends the roles of each round, and passes them their messages.
@@ -97,7 +104,15 @@ func (manager *roleManager) startRoles() {
 		ApproveRelease:       manager.releases.approveRelease,
 		MeasureFreeDiskBytes: manager.MeasureFreeDiskBytes,
 	})
+	relayConfig := relay.Config{
+		Host: manager.Host, TimeoutFactor: manager.TimeoutFactor, Round: state.Context,
+		IsReachable: manager.peers.IsReachable, Self: self,
+	}
+	assembler := relay.NewAssembler(relayConfig, state, custodian)
 	manager.roles = &roles{
+		relays:    relay.NewSender(relayConfig),
+		forwarder: relay.NewForwarder(relayConfig, state),
+		assembler: assembler,
 		self:      self,
 		custodian: custodian,
 		investigator: &investigator.Investigator{Config: investigator.Config{
@@ -106,17 +121,18 @@ func (manager *roleManager) startRoles() {
 			RequestUpdate: manager.requestUpdate,
 		}},
 		aggregator: aggregator.New(aggregator.Config{
-			Host:          manager.Host,
-			Ledger:        manager.ledger,
-			Peers:         manager.peers,
-			Custodian:     custodian,
-			Artifacts:     manager.artifacts,
-			State:         state,
-			Logger:        manager.Logger,
-			Statistics:    manager.recorder.GetCurrentRound(),
-			Self:          identity.ValidatorIndex(self),
-			RequestUpdate: manager.requestUpdate,
-			TimeoutFactor: manager.TimeoutFactor,
+			Host:              manager.Host,
+			Ledger:            manager.ledger,
+			Peers:             manager.peers,
+			Custodian:         custodian,
+			CountRelayedBytes: assembler.CountReceivedBytes,
+			Artifacts:         manager.artifacts,
+			State:             state,
+			Logger:            manager.Logger,
+			Statistics:        manager.recorder.GetCurrentRound(),
+			Self:              identity.ValidatorIndex(self),
+			RequestUpdate:     manager.requestUpdate,
+			TimeoutFactor:     manager.TimeoutFactor,
 		}),
 	}
 }
@@ -139,6 +155,7 @@ func (manager *roleManager) enterPhase() {
 			Ledger:            manager.ledger,
 			Progress:          state,
 			Timer:             roles.timer,
+			Relays:            roles.relays,
 			Peers:             manager.peers,
 			RequestUpdate:     manager.requestUpdate,
 			TimeoutFactor:     manager.TimeoutFactor,
@@ -162,6 +179,8 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 		return
 	}
 	roles.custodian.Update()
+	roles.assembler.Update()
+	roles.forwarder.Update()
 	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
 		manager.updateGateway(manager.updateIdleRound())
@@ -194,6 +213,10 @@ func (manager *roleManager) updateGateway(canStart bool) {
 	}
 	roles.timer.UpdateDeadline(canStart)
 	roles.gateway.Update()
+	// The bound of this validator's own batches has no time for those of others.
+	if roles.phase == protocol.PhaseSubmit && roles.timer.IsDue() && roles.gateway.IsBusy() {
+		roles.forwarder.Stop()
+	}
 	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(manager.Host.Now()) {
 		manager.requestUpdate(deadline.Sub(manager.Host.Now()))
 	}

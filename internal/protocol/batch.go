@@ -146,6 +146,8 @@ type ShardDelivery struct {
 	Proof    merkle.Proof
 	// Evidence is needed for an acknowledgement of Manifest.Layers. It may be nil once the batch is finalized.
 	Evidence *layerproof.BatchEvidence `cbor:",omitempty"`
+	// FragmentDigests, if not empty, replaces the body. It announces the shard's fragments, which relays send.
+	FragmentDigests []wire.Digest `cbor:",omitempty"`
 }
 
 // IsDraft reports whether the manifest is in another message.

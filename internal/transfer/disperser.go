@@ -50,6 +50,7 @@ type Disperser struct {
 	busyAt time.Time
 	// recoveredCount validators have acknowledged after maxResendCount copies.
 	recoveredCount int
+	isCanceled     bool
 }
 
 type recipient struct {
@@ -64,6 +65,8 @@ type recipient struct {
 	probedAt time.Time
 	// resendCount counts the copies of part after the first.
 	resendCount int
+	// hasFragments is set by SendFragment.
+	hasFragments bool
 }
 
 // NewDisperser returns a disperser that has sent nothing. Without Start, it sends only the parts that validators
@@ -82,20 +85,65 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 // Start sends each validator its part. A quorum and a few more have priority, since a certificate needs no more.
 // Whatever rate one of those leaves unused goes to the others.
 func (disperser *Disperser) Start() {
+	for _, index := range disperser.assignPriorities() {
+		target := &disperser.recipients[index]
+		target.isHeld = disperser.dispersal.HoldsSpareParts && !disperser.IsPreferred(index)
+		disperser.sendFirstCopy(index, target.part)
+	}
+}
+
+// StartWithAnnouncements replaces Start if relays carry the bodies. announcements is by validator index.
+func (disperser *Disperser) StartWithAnnouncements(announcements []wire.Message) {
+	for _, index := range disperser.assignPriorities() {
+		// A validator drops the fragments that precede their announcement.
+		message := announcements[index].WithTransfer(disperser.recipients[index].transfer)
+		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], message.WithPriority(wire.PriorityQuorum))
+	}
+}
+
+// assignPriorities returns the result of rankRecipients.
+func (disperser *Disperser) assignPriorities() []int {
 	dispersal := &disperser.dispersal
 	disperser.probedAt = dispersal.Host.Now()
 	disperser.busyAt = disperser.probedAt
 	neededCount := dispersal.Committee.GetQuorum() + countRedundantTransfers(dispersal.Committee.GetThreshold())
-	for rank, index := range disperser.rankRecipients() {
+	indexes := disperser.rankRecipients()
+	for rank, index := range indexes {
 		target := &disperser.recipients[index]
 		target.priority = target.part.GetPriority()
 		if rank < neededCount && disperser.isConnected(index) {
 			target.priority = wire.PriorityQuorum
 		}
-		target.isHeld = dispersal.HoldsSpareParts && target.priority != wire.PriorityQuorum
-		disperser.sendFirstCopy(index, target.part)
 	}
+	return indexes
 }
+
+// IsPreferred reports whether the part of the validator with index has priority.
+func (disperser *Disperser) IsPreferred(index int) bool {
+	return disperser.recipients[index].priority == wire.PriorityQuorum
+}
+
+// GetPart returns the part of the validator with index, until it has acknowledged.
+func (disperser *Disperser) GetPart(index int) wire.Message { return disperser.recipients[index].part }
+
+// IsProbed reports whether the validator with index has been probed since it was last sent something.
+func (disperser *Disperser) IsProbed(index int) bool { return disperser.recipients[index].isProbed }
+
+// SendFragment sends the validator with index some of its part, in answer to a probe.
+func (disperser *Disperser) SendFragment(index int, fragment wire.Message) {
+	target := &disperser.recipients[index]
+	target.isProbed = false
+	target.hasFragments = true
+	disperser.sendFirstCopy(index, fragment.WithTransfer(target.transfer))
+}
+
+// HasSentFragments reports whether SendFragment was called for the validator with index.
+func (disperser *Disperser) HasSentFragments(index int) bool {
+	return disperser.recipients[index].hasFragments
+}
+
+// PostponeProbes delays the next probes by StallTimeout.
+func (disperser *Disperser) PostponeProbes() { disperser.probedAt = disperser.dispersal.Host.Now() }
 
 func (disperser *Disperser) sendFirstCopy(index int, message wire.Message) {
 	if target := &disperser.recipients[index]; !target.isHeld {
@@ -204,11 +252,14 @@ func (disperser *Disperser) isConnected(index int) bool {
 	return disperser.dispersal.IsConnected(disperser.dispersal.Committee.Keys[index])
 }
 
-// HandleAcknowledgement ends the delivery to the validator with index. The owner calls it once for each.
+// HandleAcknowledgement ends the delivery to the validator with index. Further calls do nothing.
 func (disperser *Disperser) HandleAcknowledgement(index int) {
 	target := &disperser.recipients[index]
 	if target.resendCount >= maxResendCount {
 		disperser.recoveredCount++
+	}
+	if target.hasFragments {
+		target.transfer.Cancel() // Relays may have completed the part while its fragments were queued here.
 	}
 	*target = recipient{transfer: target.transfer, isAcknowledged: true}
 }
@@ -228,8 +279,16 @@ func (disperser *Disperser) MayAcknowledge(index int) bool {
 	return disperser.isConnected(index) && disperser.recipients[index].resendCount < maxResendCount
 }
 
+// IsEnded reports whether the dispersal is canceled, or each validator has acknowledged or lost its part too often.
+func (disperser *Disperser) IsEnded() bool {
+	return disperser.isCanceled || !slices.ContainsFunc(disperser.recipients, func(target recipient) bool {
+		return !target.isAcknowledged && target.resendCount < maxResendCount
+	})
+}
+
 // Cancel withdraws all that has not been sent, for good.
 func (disperser *Disperser) Cancel() {
+	disperser.isCanceled = true
 	for _, target := range disperser.recipients {
 		target.transfer.Cancel()
 	}

@@ -15,6 +15,8 @@ type Inbox struct {
 	Kind          wire.Kind
 	// PrecedingKind, if not 0, is that of a message that may be ahead on the connection. Its bytes count as progress.
 	PrecedingKind wire.Kind
+	// CountRelayedBytes, if not nil, returns the progress that the message has made through other peers.
+	CountRelayedBytes func() int
 	// GetTimeout, if not nil, replaces StallTimeout.
 	GetTimeout func() time.Duration
 	// IsReachable, if not nil, reports whether messages have recently passed to and from a source.
@@ -32,6 +34,9 @@ func (inbox Inbox) getProgress(from identity.PublicKey) host.Progress {
 	progress := inbox.Host.GetProgress(from, inbox.Kind)
 	if inbox.PrecedingKind != 0 {
 		progress.ReceivedBytes += inbox.Host.GetProgress(from, inbox.PrecedingKind).ReceivedBytes
+	}
+	if inbox.CountRelayedBytes != nil {
+		progress.ReceivedBytes += inbox.CountRelayedBytes()
 	}
 	return progress
 }

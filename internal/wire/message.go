@@ -43,6 +43,7 @@ const (
 	KindStripeRequest
 	KindParticipationRequest
 	KindParticipationReport
+	KindFragmentReport
 )
 
 // Kinds on LanePayload.
@@ -64,6 +65,8 @@ const (
 	KindHistory
 	KindQueryAnswer
 	KindArtifactAnswer
+	KindPiece
+	KindFragment
 )
 
 // GetLane returns the lane that carries messages of kind.

@@ -29,6 +29,8 @@ type MessageType struct {
 	AnswerKind Kind
 	// IsSolicited marks an answer that is read only from a peer that was asked for it.
 	IsSolicited bool
+	// IsRelayed marks data that passes a relay. It has a quota of its own, so that it cannot use up that of the relay.
+	IsRelayed bool
 	// MaxPriority is the highest that the message gets on the downlink, whatever its sender claims.
 	MaxPriority Priority
 }

@@ -183,6 +183,7 @@ func (batch *batch) startAssembly() {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
 	reports := batch.listNormReports()
+	isRelayed := batch.draftDisperser == nil && sealer.Relays.IsUseful(sealer.deliverer)
 	sealer.runWork(func() func() {
 		manifest.NormLevels = sealer.Round.Study.Manifest.ComputeMedianLevels(reports)
 		manifest.CumulativeFingerprint = encoded.getProjections().cumulativeFingerprint
@@ -196,7 +197,11 @@ func (batch *batch) startAssembly() {
 		if len(positions) > 0 {
 			return func() { batch.rejectCountersignatures(positions) }
 		}
-		outgoing := encoded.assembleDelivery(sealer.Round, manifest, evidence)
+		var fragmentDigests [][]wire.Digest
+		if isRelayed {
+			fragmentDigests = sealer.Relays.HashFragments(encoded.shards)
+		}
+		outgoing := encoded.assembleDelivery(sealer.Round, manifest, evidence, fragmentDigests)
 		return func() {
 			batch.digest = outgoing.subject
 			batch.uploads = nil

@@ -85,7 +85,7 @@ func (gateway *Gateway) HandleShardResponse(
 // restoreHead decodes a head that was made before a restart, and offers its shards to the validators that lack them.
 func (gateway *Gateway) restoreHead(head *round.Batch, shards [][]uint32) (completion func()) {
 	encoded := newDraft(gateway.Round, *head.GetCommitment(), gateway.Round.Layout.Decode(shards))
-	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest, nil)
+	outgoing := encoded.assembleDelivery(gateway.Round, &head.Certificate.Manifest, nil, nil)
 	hospital := int(head.GetCommitment().Hospital)
 	return func() {
 		if gateway.bundles.findLastBatch(identity.HospitalIndex(hospital)) != nil {

@@ -95,8 +95,10 @@ func (encoded *draft) findInvalidSubmissions(
 }
 
 // assembleDelivery returns the delivery that sends each validator manifest, evidence and its own shard.
+// fragmentDigests is by validator index, and nil without relays.
 func (encoded *draft) assembleDelivery(
 	context *round.Context, manifest *protocol.BatchManifest, evidence *layerproof.BatchEvidence,
+	fragmentDigests [][]wire.Digest,
 ) *delivery {
 	outgoing := &delivery{
 		subject:     manifest.ComputeDigest(context.Domain),
@@ -112,6 +114,10 @@ func (encoded *draft) assembleDelivery(
 			Round: context.Domain.Round, Manifest: *manifest, Proof: proof, Evidence: evidence,
 		}
 		outgoing.addRecipient(wire.NewMessage(wire.KindShardDelivery, part).WithBody(field.AsBytes(shard)))
+		if fragmentDigests != nil {
+			part.FragmentDigests = fragmentDigests[index]
+			outgoing.announcements = append(outgoing.announcements, wire.NewMessage(wire.KindShardDelivery, part))
+		}
 	}
 	return outgoing
 }

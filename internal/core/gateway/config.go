@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core/relay"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
@@ -18,6 +19,8 @@ type Config struct {
 	Progress Progress
 	Timer    Timer
 	Peers    Peers
+	// Relays serves the gateway's round. The owner passes it the validators' replies too.
+	Relays *relay.Sender
 	// RequestUpdate asks the owner to call Update after delay. The owner also calls it after each change of Progress,
 	// and several times a second.
 	RequestUpdate func(delay time.Duration)

@@ -24,8 +24,10 @@ type delivery struct {
 	// recipients is by validator index.
 	recipients []recipient
 	// parts is by validator index, until disperser takes it over.
-	parts     []wire.Message
-	disperser *transfer.Disperser
+	parts []wire.Message
+	// announcements is parallel to parts if the batch may go through relays, and otherwise nil.
+	announcements []wire.Message
+	disperser     *transfer.Disperser
 
 	startedAt, finalizedAt time.Time
 	// belowQuorumAt is since when too few validators may acknowledge, or zero.
@@ -70,7 +72,7 @@ type deliverer struct {
 // gateway, so only the own chain has them. Faulty workstations can make the link carry at most one in vain.
 func (deliverer *deliverer) startDraftDelivery(sealed *bundle, encoded *draft) {
 	if deliverer.bundles.hasWastedDraft || deliverer.isRemote(sealed.hospital) ||
-		!deliverer.Round.Committee.HasValidator(deliverer.Hospital) {
+		!deliverer.Round.Committee.HasValidator(deliverer.Hospital) || deliverer.Relays.IsUseful(deliverer) {
 		return
 	}
 	header := protocol.ShardDelivery{Round: deliverer.Round.Domain.Round}
@@ -89,14 +91,32 @@ func (deliverer *deliverer) startDelivery(sealed *bundle, outgoing *delivery) {
 	sealed.setState(bundleDelivering)
 	sealed.delivery = outgoing
 	deliverer.slots.chargeDelivery(sealed.hospital, outgoing.subject)
-	if sealed.draftDisperser == nil {
+	switch {
+	case sealed.draftDisperser != nil:
+		outgoing.disperser = sealed.draftDisperser
+		outgoing.disperser.Complete(outgoing.parts, deliverer.newProbe(outgoing))
+	case outgoing.announcements != nil && deliverer.Relays.IsUseful(deliverer):
+		deliverer.createDisperser(outgoing)
+		deliverer.Relays.Start(deliverer, outgoing.subject, outgoing.disperser, outgoing.announcements)
+	default:
 		deliverer.createDisperser(outgoing)
 		outgoing.disperser.Start()
-		return
 	}
-	outgoing.disperser = sealed.draftDisperser
-	outgoing.disperser.Complete(outgoing.parts, deliverer.newProbe(outgoing))
 	outgoing.parts = nil
+	outgoing.announcements = nil
+}
+
+// GetDeadline implements relay.Owner.
+func (deliverer *deliverer) GetDeadline() time.Time {
+	_, deadline := deliverer.Timer.GetWindow()
+	return deadline
+}
+
+// IsCertificatePending implements relay.Owner.
+func (deliverer *deliverer) IsCertificatePending() bool {
+	return slices.ContainsFunc(deliverer.bundles.live, func(sealed *bundle) bool {
+		return sealed.isDelivered() && sealed.state != bundleFinalized && len(sealed.delivery.payloads) == 0
+	})
 }
 
 func (deliverer *deliverer) createDisperser(outgoing *delivery) {

@@ -33,6 +33,8 @@ type Config struct {
 	Artifacts *artifact.Cache
 	State     *round.State
 	Logger    *slog.Logger
+	// CountRelayedBytes is relay.Assembler.CountReceivedBytes.
+	CountRelayedBytes func(batch *round.Batch) (sizeBytes int, isFound bool)
 	// Statistics receives the times of the aggregator's steps.
 	Statistics *protocol.RoundStatistics
 	// Self is this validator's index.

@@ -211,6 +211,14 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 		// A connection carries one message at a time, so the shard may wait for a stripe of the previous round.
 		inbox := aggregator.getInbox(wire.KindShardDelivery)
 		inbox.PrecedingKind = wire.KindStripe
+		if _, isRelayed := aggregator.CountRelayedBytes(head.batch); isRelayed {
+			// The gateway replaces a missing fragment only after its next probe.
+			inbox.GetTimeout = func() time.Duration { return aggregator.TimeoutFactor.Scale(2 * transfer.StallTimeout) }
+			inbox.CountRelayedBytes = func() int {
+				sizeBytes, _ := aggregator.CountRelayedBytes(head.batch)
+				return sizeBytes
+			}
+		}
 		stripeBytes := field.ElementSize * aggregator.stripes[0].end
 		head.delivery = inbox.NewWatch(gateway, stripeBytes+aggregator.getShardSize())
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -126,6 +127,8 @@ type faultyHost struct {
 	batches     map[wire.Digest]*batchState
 	// draftShards holds the body of the latest draft for each peer.
 	draftShards map[int][]byte
+	// trickledUntil holds when the latest trickled fragment leaves for each peer.
+	trickledUntil map[int]time.Time
 	// unsentFlood holds the costly messages of the current round, in the order in which they are sent.
 	unsentFlood []wire.Message
 }
@@ -135,7 +138,7 @@ func (adversary *Adversary) WrapHost(inner host.Host) host.Host {
 	return &faultyHost{
 		Host: inner, Adversary: adversary, replacements: map[uint64]*consensus.Proposal{},
 		ownPayloads: map[wire.Digest]payloadSubstitute{}, batches: map[wire.Digest]*batchState{},
-		draftShards: map[int][]byte{},
+		draftShards: map[int][]byte{}, trickledUntil: map[int]time.Time{},
 	}
 }
 
@@ -171,6 +174,8 @@ func (faulty *faultyHost) Send(to identity.PublicKey, message wire.Message) {
 		faulty.sendTimeout(peer, decodeEnvelope[consensus.Timeout](message))
 	case ledger.KindPayloads:
 		faulty.sendPayloads(peer, message)
+	case wire.KindPiece, wire.KindFragment:
+		faulty.sendRelayedData(peer, message)
 	case wire.KindShardDelivery:
 		faulty.sendShardDelivery(peer, message)
 	default:

@@ -84,7 +84,11 @@ func (faulty *faultyHost) sendShardDelivery(peer int, message wire.Message) {
 		}
 		return
 	}
-	if !isAltered {
+	isAnnouncement := len(decodeOwn[protocol.ShardDelivery](message.Header).FragmentDigests) > 0
+	if isAnnouncement && faulty.isEnabled(scenario.CommitGarbage) {
+		return // The gateway then sends whole shards, which this behavior needs.
+	}
+	if !isAltered || isAnnouncement {
 		faulty.sendTo(peer, message)
 		return
 	}

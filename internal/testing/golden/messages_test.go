@@ -106,6 +106,9 @@ var messageKinds = map[string]wire.Kind{
 	"QueryAnswer":         wire.KindQueryAnswer,
 	"ArtifactQuery":       wire.KindArtifactQuery,
 	"ArtifactAnswer":      wire.KindArtifactAnswer,
+	"Piece":               wire.KindPiece,
+	"Fragment":            wire.KindFragment,
+	"FragmentReport":      wire.KindFragmentReport,
 	"History":             wire.KindHistory,
 
 	"ParticipationRequest": wire.KindParticipationRequest,

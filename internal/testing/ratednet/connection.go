@@ -135,8 +135,11 @@ func (opened *connection) writeChunk(written *transfer, chunk pacing.Chunk) {
 		opened.from.ForgeStamp(&chunk.Stamp)
 	}
 	isFirst := written.sentBytes == 0
+	// The sender counts in the bytes of its message, of which sizeBytes may be a multiple.
+	countUnscaledBytes := func() int { return written.sentBytes * written.message.GetSize() / written.sizeBytes }
+	previousBytes := countUnscaledBytes()
 	written.sentBytes += chunk.SizeBytes
-	written.message.RecordSent(chunk.SizeBytes)
+	written.message.RecordSent(countUnscaledBytes() - previousBytes)
 	isLast := written.sentBytes == written.sizeBytes
 	opened.writeFrame(chunk.SizeBytes, func() { opened.receiveChunk(written, chunk, isFirst) }, func() {
 		if isLast {

@@ -71,6 +71,11 @@ func (validator *validator) noteShardDelivery(message wire.Message) {
 		expected.shard = string(field.AsBytes(shards[index]))
 	}
 	validator.trueShards[subject] = expected
+	if len(delivery.FragmentDigests) > 0 {
+		// The shard arrives in fragments, so only the synced blob shows that it is the true one.
+		validator.receivedShards[expected] = true
+		validator.world.count("relayed shards")
+	}
 }
 
 // checkAcknowledgement requires that the subject is synced and, for a batch, the validator's true shard with it.
@@ -84,4 +89,18 @@ func (process *process) checkAcknowledgement(subject wire.Digest) {
 	process.requireSyncedBlob("an acknowledgement", func(blob []byte) bool {
 		return bytes.Contains(blob, subject[:]) && bytes.Contains(blob, shard)
 	})
+}
+
+// countFragment tells the fragments that a gateway has to send itself from those of relays.
+func (world *world) countFragment(from *validator, message wire.Message) {
+	fragment, err := wire.Decode[protocol.Fragment](message.Header)
+	process := from.running
+	if err != nil || process == nil || process.access == nil {
+		return
+	}
+	if self, _ := process.access.Context.FindGateway(from.key.GetPublicKey()); self == fragment.Gateway {
+		world.count("direct fragments")
+	} else {
+		world.count("relayed fragments")
+	}
 }

@@ -64,7 +64,8 @@ func (world *world) transferMessage(from, to *validator, message wire.Message, l
 // getBodyScale returns Schedule.BodyScale for a kind whose body grows with the model, and otherwise 1.
 func (world *world) getBodyScale(kind wire.Kind) int {
 	switch kind {
-	case wire.KindShardDelivery, wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindArtifact,
+	case wire.KindPiece, wire.KindFragment,
+		wire.KindShardDelivery, wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindArtifact,
 		wire.KindArtifactAnswer:
 		return max(world.schedule.BodyScale, 1)
 	default:

@@ -38,6 +38,9 @@ func (world *world) transmit(from *validator, to identity.PublicKey, message wir
 	if message.Kind == wire.KindShardDelivery {
 		world.history.noteBatch(message) // Its child may arrive first.
 	}
+	if message.Kind == wire.KindFragment {
+		world.countFragment(from, message)
+	}
 	for _, receiver := range world.validatorsByKey[to] {
 		if world.isPartitioned(from, receiver) || receiver.hospital.IsTwin && world.random.IntN(4) == 0 {
 			continue

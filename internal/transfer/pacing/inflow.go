@@ -117,8 +117,12 @@ func (peer *Peer) chargeQuota(offer Offer, messageType wire.MessageType, sizeByt
 	if messageType.IsSolicited {
 		return priority
 	}
-	peer.used.totalBytes += sizeBytes
-	if peer.used.totalBytes > link.quota.totalBytes {
+	usedBytes := &peer.used.totalBytes
+	if messageType.IsRelayed {
+		usedBytes = &peer.used.relayedBytes
+	}
+	*usedBytes += sizeBytes
+	if *usedBytes > link.quota.totalBytes {
 		return wire.PrioritySpeculative
 	}
 	if priority > wire.PriorityQuorum && peer.used.urgentBytes+sizeBytes <= link.quota.urgentBytes {

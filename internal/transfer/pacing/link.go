@@ -47,7 +47,7 @@ type Link struct {
 }
 
 // quota counts the bytes that one peer sends unasked in a round.
-type quota struct{ totalBytes, urgentBytes int }
+type quota struct{ totalBytes, urgentBytes, relayedBytes int }
 
 // NewLink returns a link without peers.
 func NewLink(clock Clock, limits Limits) *Link {

@@ -1,0 +1,190 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// maxAssemblyCount lets the shards of a batch and of its child arrive at once from one gateway.
+const maxAssemblyCount = 2
+
+// Custodian stores the validator's shards.
+type Custodian interface {
+	HandleShard(from identity.GatewayIndex, delivery *protocol.ShardDelivery, shard []byte) error
+	IsHeld(batch wire.Digest) bool
+}
+
+// Assembler joins the fragments of a validator's shards. It passes on only the bytes that their gateway has announced,
+// so no relay can spend a gateway's slot or make its delivery invalid.
+type Assembler struct {
+	Config
+	plan      *plan
+	state     *round.State
+	custodian Custodian
+	// assemblies is in order of announcement.
+	assemblies []*assembly
+	// fullShare is the part of the recent time until sampledAt in which the downlink was full.
+	fullShare float64
+	sampledAt time.Time
+}
+
+// assembly is an incomplete shard.
+type assembly struct {
+	batch    wire.Digest
+	delivery *protocol.ShardDelivery
+	// fragments is by piece. A missing one is nil.
+	fragments     [][]byte
+	receivedBytes int
+}
+
+func (partial *assembly) getGateway() identity.GatewayIndex {
+	return partial.delivery.Manifest.Commitment.Gateway
+}
+
+// NewAssembler returns the assembler of the round of state.
+func NewAssembler(config Config, state *round.State, custodian Custodian) *Assembler {
+	return &Assembler{Config: config, plan: newPlan(config.Round), state: state, custodian: custodian}
+}
+
+// HandleAnnouncement takes a delivery of the current round that has FragmentDigests in place of its shard.
+func (assembler *Assembler) HandleAnnouncement(from identity.GatewayIndex, delivery *protocol.ShardDelivery) error {
+	digestCount := len(delivery.FragmentDigests)
+	named := delivery.Manifest.Commitment.Gateway
+	switch {
+	case !assembler.plan.isRelayed[from.GetHospital()]:
+		return fmt.Errorf("gateway %d announces fragments, but its approved link rate permits no relays", from)
+	case named != from || digestCount != assembler.plan.pieceCount:
+		return fmt.Errorf("the announcement names gateway %d and %d fragments, expected %d and %d",
+			named, digestCount, from, assembler.plan.pieceCount)
+	}
+	batch := delivery.Manifest.ComputeDigest(assembler.Round.Domain)
+	if assembler.findAssembly(from, batch) != nil || assembler.custodian.IsHeld(batch) {
+		return nil
+	}
+	earlier := slices.DeleteFunc(slices.Clone(assembler.assemblies), func(partial *assembly) bool {
+		return partial.getGateway() != from
+	})
+	if len(earlier) == maxAssemblyCount {
+		assembler.removeAssembly(earlier[0])
+	}
+	added := &assembly{batch: batch, delivery: delivery, fragments: make([][]byte, digestCount)}
+	assembler.assemblies = append(assembler.assemblies, added)
+	return nil
+}
+
+func (assembler *Assembler) findAssembly(gateway identity.GatewayIndex, batch wire.Digest) *assembly {
+	for _, partial := range assembler.assemblies {
+		if partial.batch == batch && partial.getGateway() == gateway {
+			return partial
+		}
+	}
+	return nil
+}
+
+func (assembler *Assembler) removeAssembly(removed *assembly) {
+	assembler.assemblies = slices.DeleteFunc(assembler.assemblies, func(partial *assembly) bool {
+		return partial == removed
+	})
+}
+
+// HandleFragment takes a fragment from any sender.
+func (assembler *Assembler) HandleFragment(header *protocol.Fragment, fragment []byte) error {
+	planned := assembler.plan
+	index := header.Index
+	if index < 0 || index >= planned.pieceCount || len(fragment) != planned.getFragmentBytes(index) {
+		return fmt.Errorf("fragment %d with %d bytes is none of the %d of a shard",
+			index, len(fragment), planned.pieceCount)
+	}
+	partial := assembler.findAssembly(header.Gateway, header.Batch)
+	if partial == nil || partial.fragments[index] != nil {
+		return nil
+	}
+	if protocol.HashFragment(assembler.Round.Domain, fragment) != partial.delivery.FragmentDigests[index] {
+		return fmt.Errorf("fragment %d differs from the one that gateway %d has announced", index, header.Gateway)
+	}
+	partial.fragments[index] = fragment
+	partial.receivedBytes += len(fragment)
+	if partial.receivedBytes == field.ElementSize*planned.shardLength {
+		assembler.joinFragments(partial)
+	}
+	return nil
+}
+
+func (assembler *Assembler) joinFragments(complete *assembly) {
+	shardLength := assembler.plan.shardLength
+	assembler.Host.Go(func() func() {
+		shard := field.AsBytes(make([]uint32, shardLength))
+		offset := 0
+		for _, fragment := range complete.fragments {
+			offset += copy(shard[offset:], fragment)
+		}
+		return func() {
+			if slices.Contains(assembler.assemblies, complete) {
+				assembler.removeAssembly(complete)
+				// Only a faulty gateway's delivery is invalid, and its probe finds the shard missing.
+				_ = assembler.custodian.HandleShard(complete.getGateway(), complete.delivery, shard)
+			}
+		}
+	})
+}
+
+// HandleProbe answers a probe for an incomplete shard, and reports whether it was one.
+func (assembler *Assembler) HandleProbe(from identity.GatewayIndex, probe *protocol.DeliveryProbe) (isAnswered bool) {
+	partial := assembler.findAssembly(from, probe.Subject)
+	if partial == nil || assembler.custodian.IsHeld(probe.Subject) {
+		return false
+	}
+	report := protocol.FragmentReport{
+		Batch: probe.Subject, Missing: protocol.NewBitmap(len(partial.fragments)),
+		IsDownlinkFull: assembler.fullShare > 0.5,
+	}
+	for index, fragment := range partial.fragments {
+		if fragment == nil {
+			report.Missing.Set(index)
+		}
+	}
+	assembler.Host.Send(assembler.Round.GetGatewayKey(from), wire.NewMessage(wire.KindFragmentReport, report))
+	return true
+}
+
+// CountReceivedBytes returns the size of the fragments of batch, and false unless its shard is being assembled.
+func (assembler *Assembler) CountReceivedBytes(batch *round.Batch) (sizeBytes int, isFound bool) {
+	partial := assembler.findAssembly(batch.GetCommitment().Gateway, batch.Digest)
+	if partial == nil {
+		return 0, false
+	}
+	return partial.receivedBytes, true
+}
+
+// Update frees the shards that are no longer needed, and samples the downlink.
+func (assembler *Assembler) Update() {
+	assembler.assemblies = slices.DeleteFunc(assembler.assemblies, func(partial *assembly) bool {
+		status := round.GetBatchStatus(assembler.state, partial.batch, &partial.delivery.Manifest.Commitment)
+		isNeeded := status == round.BatchHead ||
+			status == round.BatchPending && assembler.state.Phase == protocol.PhaseSubmit
+		return !isNeeded || assembler.custodian.IsHeld(partial.batch)
+	})
+	if len(assembler.assemblies) == 0 {
+		return
+	}
+	now := assembler.Host.Now()
+	weight := min(now.Sub(assembler.sampledAt).Seconds()/assembler.TimeoutFactor.Scale(transfer.StallTimeout).Seconds(), 1)
+	assembler.sampledAt = now
+	assembler.fullShare *= 1 - weight
+	// The state of the downlink is the same for each peer.
+	peer := assembler.Round.GetGatewayKey(assembler.assemblies[0].getGateway())
+	if assembler.Host.GetProgress(peer, wire.KindFragment).IsDownlinkFull {
+		assembler.fullShare += weight
+	}
+}
+
+// Close drops all incomplete shards, at the end of the round.
+func (assembler *Assembler) Close() { assembler.assemblies = nil }

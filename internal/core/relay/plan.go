@@ -1,0 +1,132 @@
+// Package relay lets a gateway on a slow link send the sum of a batch once, instead of a shard for each validator.
+//
+// The gateway's Sender cuts the k rows into pieces, which are ranges of columns, and spreads them over the relays, which
+// are the fastest validators. A relay's Forwarder extends a piece to n fragments, and sends each validator its own. That
+// validator's Assembler joins the fragments to the shard, which is then verified and acknowledged like any other.
+//
+// The gateway itself sends each validator the manifest and the digests of its fragments. So a relay can only withhold
+// a fragment, which the gateway then sends directly. journal/relays.md has the reasons and the measurements.
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/field"
+)
+
+const (
+	// minGain is the factor by which a direct dispersal must outlast everything else in the round.
+	minGain = 1.25
+	// maxRelayedShardBytes bounds one shard of each relayed gateway, and so the memory of an Assembler.
+	maxRelayedShardBytes = 1 << 30
+	// maxForwardedShardCount bounds what a relay sends one validator in a round. It is within the quota of package pacing.
+	maxForwardedShardCount = 16
+
+	// usualPieceCount pieces leave 2% of a shard to be forwarded after the gateway's last byte.
+	usualPieceCount = 64
+	// A fragment of minFragmentLength elements has 1% of headers. One of maxFragmentLength is hashed on the event loop.
+	minFragmentLength = 8 << 10
+	maxFragmentLength = 256 << 10
+)
+
+// plan says who relays for whom in one round. It uses only approved rates, so all processes derive the same one.
+type plan struct {
+	relays []identity.ValidatorIndex
+	// isRelayed holds the hospitals whose gateways may use the relays.
+	isRelayed map[identity.HospitalIndex]bool
+	// budgetBytes is the size of the pieces that one relay takes from one hospital.
+	budgetBytes int
+
+	rowCount, shardLength int
+	// All of the pieceCount fragments of a shard, but the last, have fragmentLength elements.
+	pieceCount, fragmentLength int
+}
+
+func newPlan(context *round.Context) *plan {
+	layout := context.Layout
+	planned := &plan{rowCount: layout.RowCount, shardLength: layout.GetShardLength()}
+	length := min(max(divideUp(planned.shardLength, usualPieceCount), minFragmentLength), maxFragmentLength)
+	// With more than k pieces, each is within the size limit of a shard.
+	planned.fragmentLength = min(length, divideUp(planned.shardLength, layout.RowCount+1))
+	planned.pieceCount = divideUp(planned.shardLength, planned.fragmentLength)
+	planned.assignRoles(context)
+	updateBytes := layout.RowCount * field.ElementSize * planned.shardLength
+	planned.budgetBytes = maxForwardedShardCount * updateBytes / max(len(planned.isRelayed), 1)
+	return planned
+}
+
+func divideUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// assignRoles makes the f+1 fastest validators relays, and all that are as fast as one of them. It then takes the
+// hospitals from the slowest on, while their direct dispersal would be the last transfer of the round to end.
+func (planned *plan) assignRoles(context *round.Context) {
+	hospitals := context.Membership.Hospitals
+	validatorCount := len(context.Committee.Keys)
+	var activeHospitals []identity.HospitalIndex
+	var validatorRates []float64
+	for index := range identity.HospitalIndex(len(hospitals)) {
+		if !hospitals[index].IsSuspended {
+			activeHospitals = append(activeHospitals, index)
+		}
+		if context.Committee.HasValidator(index) {
+			validatorRates = append(validatorRates, float64(getApprovedRate(context, index)))
+		}
+	}
+	sortedRates := slices.Sorted(slices.Values(validatorRates))
+	relayRate := sortedRates[validatorCount-planned.rowCount]
+	for index, rate := range validatorRates {
+		if rate >= relayRate && !hospitals[index].IsSuspended {
+			planned.relays = append(planned.relays, identity.ValidatorIndex(index))
+		}
+	}
+	slices.SortStableFunc(activeHospitals, func(left, right identity.HospitalIndex) int {
+		return cmp.Compare(getApprovedRate(context, left), getApprovedRate(context, right))
+	})
+
+	// Times are in seconds for each byte of a shard. No relay shortens the downloads of a quorum.
+	minTime := float64(len(activeHospitals)) / sortedRates[validatorCount-context.Committee.GetQuorum()]
+	planned.isRelayed = map[identity.HospitalIndex]bool{}
+	shardBytes := 0
+	for rank, hospital := range activeHospitals {
+		rate := float64(getApprovedRate(context, hospital))
+		minTime = max(minTime, float64(planned.rowCount)/rate)
+		// A relay disperses its own batch, and its part of each relayed one.
+		relayBatchCount := 1 + float64(rank+1)/float64(len(planned.relays))
+		relayTime := relayBatchCount * float64(validatorCount) / relayRate
+		shardBytes += field.ElementSize * planned.shardLength
+		if hospitals[hospital].Standby.IsEnrolled() {
+			shardBytes += field.ElementSize * planned.shardLength
+		}
+		if float64(validatorCount)/rate < minGain*max(minTime, relayTime) || shardBytes > maxRelayedShardBytes {
+			return
+		}
+		planned.isRelayed[hospital] = true
+	}
+}
+
+func getApprovedRate(context *round.Context, hospital identity.HospitalIndex) host.Rate {
+	return host.Rate(context.Membership.Hospitals[hospital].GetLinkBytesPerSecond())
+}
+
+// getFragment returns the columns of the piece with index in shard.
+func (planned *plan) getFragment(shard []byte, index int) []byte {
+	return shard[field.ElementSize*index*planned.fragmentLength:][:planned.getFragmentBytes(index)]
+}
+
+func (planned *plan) getFragmentBytes(index int) int {
+	return field.ElementSize * min(planned.fragmentLength, planned.shardLength-index*planned.fragmentLength)
+}
+
+// Config is what each part of this package needs from its process, for one round.
+type Config struct {
+	Host          host.Host
+	TimeoutFactor host.TimeoutFactor
+	Round         *round.Context
+	IsReachable   func(validator identity.PublicKey) bool
+	// Self is the gateway of the process.
+	Self identity.GatewayIndex
+}

@@ -1,0 +1,222 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const (
+	// tickInterval is the period at which a Sender with work refills its window of pieces.
+	tickInterval = 100 * time.Millisecond
+	// fallbackTime is the time in which a Sender learns which fragments are missing.
+	fallbackTime = 2 * transfer.StallTimeout
+)
+
+// Owner is the gateway of a Sender.
+type Owner interface {
+	// GetDeadline returns that of the uploads.
+	GetDeadline() time.Time
+	// IsCertificatePending reports whether a delivered batch lacks its certificate.
+	IsCertificatePending() bool
+}
+
+// Sender delivers a gateway's batches through the relays. It serves the whole round, because validators that lack a
+// fragment still need it once the uploads have ended.
+//
+// From the deadline on it sends only directly, so a batch in transit then ends no later than without relays.
+type Sender struct {
+	Config
+	plan  *plan
+	owner Owner
+	// batches holds those that a validator may still need, in order of their start.
+	batches []*relayedBatch
+	// usedBytes counts the pieces for each relay.
+	usedBytes map[identity.ValidatorIndex]int
+	// nextRelay is an index into plan.relays, modulo its length.
+	nextRelay int
+	// hasFailed is set once the relays have cost a batch more than they could save.
+	hasFailed bool
+}
+
+type relayedBatch struct {
+	digest    wire.Digest
+	disperser *transfer.Disperser
+	// pieces is nil once each has left or the relays are given up.
+	pieces *pieceWindow
+	// expiresAt ends the wait for the relays. It is zero before the first piece.
+	expiresAt time.Time
+	// directBytes is the size of the fragments that the gateway has sent itself.
+	directBytes int
+}
+
+// NewSender returns the sender of the gateway config.Self.
+func NewSender(config Config) *Sender {
+	planned := newPlan(config.Round)
+	return &Sender{
+		Config: config, plan: planned, usedBytes: map[identity.ValidatorIndex]int{},
+		nextRelay: int(config.Self.GetHospital()) * planned.pieceCount,
+	}
+}
+
+// IsUseful reports whether a batch that owner delivers now should go through the relays.
+func (sender *Sender) IsUseful(owner Owner) bool {
+	if !sender.plan.isRelayed[sender.Self.GetHospital()] || sender.hasFailed || sender.isDeadlineNear(owner) {
+		return false
+	}
+	// The link may be much faster than approved.
+	return sender.computeDirectTime() > transfer.StallTimeout &&
+		slices.ContainsFunc(sender.plan.relays, sender.isRelayUsable)
+}
+
+func (sender *Sender) isDeadlineNear(owner Owner) bool {
+	return owner.GetDeadline().Sub(sender.Host.Now()) < sender.TimeoutFactor.Scale(fallbackTime)
+}
+
+func (sender *Sender) computeDirectTime() time.Duration {
+	shardBytes := field.ElementSize * sender.plan.shardLength
+	return sender.Host.GetLinkRates().Send.ComputeTime(len(sender.Round.Committee.Keys) * shardBytes)
+}
+
+func (sender *Sender) isRelayUsable(relay identity.ValidatorIndex) bool {
+	pieceBytes := sender.plan.rowCount * sender.plan.getFragmentBytes(0)
+	return sender.usedBytes[relay]+pieceBytes <= sender.plan.budgetBytes &&
+		sender.IsReachable(sender.Round.Committee.Keys[relay])
+}
+
+// HashFragments returns the protocol.ShardDelivery.FragmentDigests of each shard. It may run outside the event loop.
+func (sender *Sender) HashFragments(shards [][]uint32) [][]wire.Digest {
+	digests := make([][]wire.Digest, len(shards))
+	parallel.ForEach(len(shards), func(index int) {
+		for piece := range sender.plan.pieceCount {
+			fragment := sender.plan.getFragment(field.AsBytes(shards[index]), piece)
+			digests[index] = append(digests[index], protocol.HashFragment(sender.Round.Domain, fragment))
+		}
+	})
+	return digests
+}
+
+// Start replaces disperser.Start for the batch with digest. announcements is by validator index.
+func (sender *Sender) Start(owner Owner, digest wire.Digest, disperser *transfer.Disperser, announcements []wire.Message) {
+	sender.owner = owner
+	if hospital := sender.Self.GetHospital(); sender.Round.Committee.HasValidator(hospital) {
+		announcements[hospital] = disperser.GetPart(int(hospital)) // It does not cross the slow link.
+	}
+	disperser.StartWithAnnouncements(announcements)
+	added := &relayedBatch{digest: digest, disperser: disperser, pieces: sender.newPieceWindow(digest, disperser)}
+	sender.batches = append(sender.batches, added)
+	if len(sender.batches) == 1 {
+		sender.updateBatches()
+	}
+}
+
+// updateBatches repeats itself while there is a batch.
+func (sender *Sender) updateBatches() {
+	now := sender.Host.Now()
+	// A validator needs a parent before its child, so only the oldest batch sends pieces.
+	isLinkFree := true
+	sender.batches = slices.DeleteFunc(sender.batches, func(batch *relayedBatch) bool {
+		isEnded := batch.disperser.IsEnded()
+		switch {
+		case batch.pieces == nil:
+		case isEnded || sender.isExpired(batch):
+			sender.hasFailed = sender.hasFailed || !isEnded
+			batch.pieces.cancel()
+			batch.pieces = nil
+		default:
+			batch.disperser.PostponeProbes()
+			if isLinkFree {
+				isLinkFree = sender.updatePieces(batch, now)
+			}
+		}
+		if !isEnded {
+			batch.disperser.Update()
+		}
+		return isEnded
+	})
+	if len(sender.batches) > 0 {
+		sender.Host.After(tickInterval, sender.updateBatches)
+	}
+}
+
+func (sender *Sender) updatePieces(batch *relayedBatch, now time.Time) (isDone bool) {
+	if batch.expiresAt.IsZero() {
+		own := &sender.Round.Membership.Hospitals[sender.Self.GetHospital()]
+		batch.expiresAt = now.Add(max(sender.Round.GetDrainBounds().GetBatchTime(own), sender.computeDirectTime()))
+	}
+	isDone = batch.pieces.update(now)
+	if isDone {
+		batch.pieces = nil
+	}
+	return isDone
+}
+
+// isExpired reports whether the relays have had the time of a direct dispersal, or the deadline is near.
+func (sender *Sender) isExpired(batch *relayedBatch) bool {
+	return !batch.expiresAt.IsZero() && sender.Host.Now().After(batch.expiresAt) || sender.isDeadlineNear(sender.owner)
+}
+
+func (sender *Sender) findBatch(digest wire.Digest) *relayedBatch {
+	index := slices.IndexFunc(sender.batches, func(batch *relayedBatch) bool { return batch.digest == digest })
+	if index < 0 {
+		return nil
+	}
+	return sender.batches[index]
+}
+
+// HandleReply follows the answers of validator from, also when the gateway no longer does.
+func (sender *Sender) HandleReply(from identity.ValidatorIndex, reply *protocol.DeliveryReply) {
+	switch batch := sender.findBatch(reply.Subject); {
+	case batch == nil:
+	case reply.Acknowledgement != nil:
+		batch.disperser.HandleAcknowledgement(int(from))
+	case reply.IsMissing && reply.Refusal == "" && batch.disperser.MayAcknowledge(int(from)):
+		batch.disperser.HandleMissing(int(from))
+	}
+}
+
+// HandleReport sends validator from the fragments that the relays have not delivered. It cannot tell a faulty relay
+// from a busy one, and need not: probes follow the last piece, so the own uplink has nothing better to do.
+func (sender *Sender) HandleReport(from identity.ValidatorIndex, report *protocol.FragmentReport) {
+	batch := sender.findBatch(report.Batch)
+	isComplete := !slices.ContainsFunc(report.Missing, func(bits byte) bool { return bits != 0 })
+	if batch == nil || isComplete || !batch.disperser.IsProbed(int(from)) {
+		return
+	}
+	if batch.disperser.HasSentFragments(int(from)) {
+		// The probe has followed those fragments, so a connection has lost some.
+		sender.HandleReply(from, &protocol.DeliveryReply{Subject: report.Batch, IsMissing: true})
+		return
+	}
+	// A second copy would only prolong the wait for a full downlink.
+	isUrgent := sender.isExpired(batch) && sender.owner.IsCertificatePending()
+	if report.IsDownlinkFull && !isUrgent {
+		return
+	}
+	planned := sender.plan
+	shard := batch.disperser.GetPart(int(from)).Body
+	// The relays may still deliver, and they do so in ascending order.
+	for index := planned.pieceCount - 1; index >= 0; index-- {
+		if report.Missing.IsSet(index) {
+			header := protocol.Fragment{Gateway: sender.Self, Batch: batch.digest, Index: index}
+			message := wire.NewMessage(wire.KindFragment, header).WithBody(planned.getFragment(shard, index))
+			batch.disperser.SendFragment(int(from), message)
+			batch.directBytes += len(message.Body)
+		}
+	}
+	// Each validator is sent its fragments once, so f of them cannot reach k shards by false reports.
+	sender.hasFailed = sender.hasFailed || batch.directBytes >= planned.rowCount*len(shard)
+}
+
+// Close withdraws all that has not been sent, at the end of the round.
+func (sender *Sender) Close() {
+	for _, batch := range sender.batches {
+		batch.disperser.Cancel()
+	}
+}

@@ -1,0 +1,101 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
+	"tavora.example/fedledger/internal/testing/simulation"
+)
+
+const (
+	relaySubmitTimeout = 30 * time.Second
+	// relayedHospital has a slow link. The first three validators are its relays, of which f = 2 may fail.
+	relayedHospital = 6
+	relayPieceCount = 7
+)
+
+// newRelaySchedule has a model that takes 5 s on the slow link, and a direct dispersal that takes 11 s.
+func newRelaySchedule() *simulation.Schedule {
+	const scale = 100
+	schedule := simulation.NewSchedule(1, 7)
+	schedule.ParameterCount = 150_000
+	schedule.BodyScale = scale
+	schedule.CancelsTransfersOnCrash = true
+	schedule.Settings.SubmitTimeout = membership.Duration(relaySubmitTimeout)
+	for index, mbitPerSecond := range []int{10, 10, 10, 9, 9, 9, 1} {
+		schedule.Hospitals[index].ApprovedMbitPerSecond = uint32(mbitPerSecond)
+		schedule.Hospitals[index].LinkBytesPerSecond = scale * 125_000 * mbitPerSecond
+	}
+	schedule.Hospitals[relayedHospital].IsFirewalled = true
+	return schedule
+}
+
+func TestSlowGatewaySendsEachPieceOnce(t *testing.T) {
+	t.Parallel()
+	result := runSchedule(t, newRelaySchedule())
+	requireCount(t, result, "receipts", 7)
+	// A relay's own fragment does not pass the network.
+	requireCount(t, result, "relayed fragments", relayPieceCount*5)
+	requireCount(t, result, "direct fragments", 0)
+	requireCount(t, result, "repair responses", 0)
+}
+
+func TestFaultyRelaysCostNoCredit(t *testing.T) {
+	t.Parallel()
+	setBehavior := func(kind scenario.ValidatorFaultKind) func(*simulation.Schedule, time.Duration) {
+		return func(schedule *simulation.Schedule, _ time.Duration) {
+			schedule.Hospitals[0].Behaviors = []scenario.ValidatorFaultKind{kind}
+			schedule.Hospitals[1].Behaviors = []scenario.ValidatorFaultKind{kind}
+		}
+	}
+	for name, addFault := range map[string]func(schedule *simulation.Schedule, uploadAt time.Duration){
+		"wrong fragments":                 setBehavior(scenario.CorruptData),
+		"withheld and trickled fragments": setBehavior(scenario.WithholdData),
+		"crash": func(schedule *simulation.Schedule, uploadAt time.Duration) {
+			schedule.Faults = []simulation.Fault{{
+				Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{0, 1},
+				Delay: uploadAt + time.Second, Duration: 2 * time.Minute,
+			}}
+		},
+		"slow reads": func(schedule *simulation.Schedule, _ time.Duration) {
+			schedule.Hospitals[0].LinkBytesPerSecond = 500_000
+			schedule.Hospitals[1].LinkBytesPerSecond = 500_000
+			schedule.Hospitals[0].WorkstationCount = 0
+			schedule.Hospitals[1].WorkstationCount = 0
+		},
+	} {
+		for _, lead := range []time.Duration{25 * time.Second, 4 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", lead), func(t *testing.T) {
+				t.Parallel()
+				schedule := newRelaySchedule()
+				schedule.Hospitals[relayedHospital].UploadLeads = []time.Duration{lead}
+				addFault(schedule, relaySubmitTimeout-lead)
+				result := runSchedule(t, schedule)
+				t.Log(result.Counts)
+				// The simulator itself requires the receipt of each correct workstation of a correct hospital.
+				if result.Counts["relayed shards"] == 0 || result.Counts["receipts"] < 5 {
+					t.Errorf("counts are %v, expected relayed shards and at least 5 receipts", result.Counts)
+				}
+			})
+		}
+	}
+}
+
+func TestGeneratedSchedulesWithRelays(t *testing.T) {
+	t.Parallel()
+	total := simulation.Counts{}
+	for seed := uint64(1); seed <= 6; seed++ {
+		schedule := simulation.GenerateMemberSchedule(seed, 4)
+		schedule.UseRelays()
+		for incident, count := range runSchedule(t, schedule).Counts {
+			total[incident] += count
+		}
+	}
+	if total["relayed fragments"] == 0 || total["direct fragments"] == 0 {
+		t.Errorf("counts are %v, expected relayed and direct fragments", total)
+	}
+}
