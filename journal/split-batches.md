@@ -33,7 +33,19 @@ H grows by 2·S·(B + 2·E), for the last batches and the standby's repetition. 
 | 60 × 400, `own_batch_budget=3` | 5 million | 4 times | 1.6% | 2 |
 | 60 × 400, `own_batch_budget=2` | 5 million | 4 times | 6.4% | 1 |
 
-The last three rows remain a known issue. A lost credit is worse than a rounding error, so the slots take priority.
+A lost credit is worse than a rounding error, so the slots take priority.
+
+## Any weights
+
+The last three rows were a known issue. S is now at most 7, which the default slots allow and which gives the first of them 0.46%, and founding and proposals refuse the settings of the other two.
+A lower weight cap in such a roster was rejected: it replaces an unbiased error with another mean, and a cohort's weights are frozen.
+
+The refusal needs a bound for all sample counts. It is on the members' squared errors over their squared norms, which is the error at equal weights over N·Σw². Let q be the largest quota, B = 1 + S, R the cap ratio and φ the survivor fraction.
+
+- The hospital that sets the scale fills B batches, each but the last short by one member. By Cauchy-Schwarz, its squared budgets add up to at least those of q equal members in one batch, times q·B²/(q − 1 + B²).
+- N members share those squares, which costs a factor N/q. But at least s members have 1/R of the cap, and N ≤ 2f·q + s/φ, so that factor is at most max(2f, R²/φ): 64 by default, which is B².
+
+A hospital of over 1,024 workstations gets no split batches, so 4 hospitals of 16,000 with a million parameters, which could reach 37%, are now refused. `TestLargestAcceptedModelIsPreciseUnderAnyWeights` seals the worst rosters at the largest accepted model.
 
 ## What failed first
 
