@@ -41,7 +41,7 @@ With a `round_period`, a round ends at its deadline, so any restart in nearly th
 ## Known issues
 
 **The range of an F64 tensor.** Its elements share one unit, 2⁻⁶² of its limit. The diagonal of the last Hessian above spans 18 decades, so its smallest element was about one unit. That is within the printed bound.
-Element limits cannot help, because the first global values are zeros.
+Element limits cannot help, because the first global values are zeros. [More digits](units-and-digits.md#more-than-four-digits) have since fixed it.
 
 **Unequal weights with two mask layers.** The scale fell until the heaviest hospital fitted one batch, but founding assumes equal weights. These are the squared errors of heavy-tailed updates at half
 their levels, through the real roster and encoder, with 60 hospitals of equal size:

@@ -76,6 +76,17 @@ So the smallest F32 tensors have them too, with a budget of their own of 2²¹. 
 
 Digits first replaced the element limits. With the 16 bits of 2,400 workstations, they leave a variance of 0.005 beside one of 9·10⁹ no resolution, so below 28 bits a tensor has both.
 
+### More than four digits
+
+Four digits resolved 15 decades below the norm, so a Cox Hessian with feature scales 10⁸ apart was wrong, without a warning. An update now reserves up to 32 digits for an element, within
+4.8 million integers for F64 and 65,536 for F32, and the roster selects the count and bits with the largest product. The budget grows with the root of the count but doubles with each bit, so many short digits
+are cheap: 81 elements at 2,400 workstations get 32 digits of 4 bits, for 4 of 5 before. Limits for each element were no option, because the first global values are zeros, and the whole range of F64 would take 134 digits.
+
+A float64 fills only 53 of those bits. With zeros below them, the exact total would show a site's small value beside another's large one, so the last bit and all below it are random. A lowest digit is now always rounded to the nearest.
+
+The budgets still leave no digits for 10,000 elements at 2,400 workstations. A workstation knows when a changed F64 value is within 100 error bounds of zero, so the agent and `model check` name that tensor.
+A refusal would stop every network in F64, some of whose weights are always that small.
+
 ## The floor on variances
 
 A variance could fall only to a quarter in a round, which guarded against the noise. That departed from plain averaging without a trace in the log, so a variance now only stays positive.

@@ -33,6 +33,8 @@ type Clipping struct {
 	StatisticsFactor float64 `json:"statistics_factor"`
 	// TensorFactors has each factor below 1, by the tensor's name.
 	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
+	// UnresolvedTensors names the F64 tensors with a changed value whose rounding error may exceed 1% of it.
+	UnresolvedTensors []string `json:"unresolved_tensors,omitempty"`
 }
 
 // GetClipping returns the clipping of an update from Mask, and nil for one from MaskEncoded.
@@ -57,7 +59,9 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	update.clipping = &Clipping{clipping.Norm, clipping.Factor, clipping.StatisticsFactor, clipping.TensorFactors}
+	update.clipping = &Clipping{
+		clipping.Norm, clipping.Factor, clipping.StatisticsFactor, clipping.TensorFactors, clipping.UnresolvedTensors,
+	}
 	update.normLevels = clipping.Levels
 	update.masked.IsClipped = clipping.IsClipped()
 	return update, nil

@@ -65,8 +65,8 @@ type agent struct {
 	configuredSampleCount, reportedSampleCount uint32
 	// overrunCount counts the rounds that have ended during training since the trainer last returned a model.
 	overrunCount int
-	// ignoredTensorNames lists the tensors that reportIgnoredTensors has logged.
-	ignoredTensorNames []string
+	// reportedTensorNames lists the tensors that warnOnce has logged.
+	reportedTensorNames []string
 	// held is nil unless an update of a repeated round has not been applied yet.
 	held *heldUpdate
 	// reporters holds the failure reports in progress.

@@ -261,7 +261,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		work.record.Clipping = update.GetClipping()
 		work.record.WeightCap = work.weightCap
 		work.trained = trained
-		work.reportIgnoredTensors(trained)
+		work.reportLosses(trained)
 	}
 	return update, err
 }

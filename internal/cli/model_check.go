@@ -95,6 +95,10 @@ func (report *updateReport) writeTable(table io.Writer) {
 		fmt.Fprintf(table, "\nThe norm is %.4g, and the smallest clipping factor is %.3g (%.3g for statistics).\n",
 			report.Clipping.Norm, report.Clipping.Factor, report.Clipping.StatisticsFactor)
 	}
+	for _, name := range report.Clipping.UnresolvedTensors {
+		fmt.Fprintf(table, "%q has values so far below its limit that their error may exceed 1%%. If they matter, "+
+			"standardize the features, or store them in a tensor of their own.\n", name)
+	}
 	for _, name := range report.IgnoredTensors {
 		fmt.Fprintf(table, "%q has changed, but its rule is kept, so no round applies that.\n", name)
 	}

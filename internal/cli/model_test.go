@@ -48,20 +48,21 @@ func TestModelInspectListsTensors(t *testing.T) {
 	}
 }
 
-// The limit is twice the level, and each of 4 workstations errs by less than one of 2²⁶ units. F32 adds 2⁻²³ at 2.
+// The limit is twice the level, and each of 4 workstations errs by less than one of 2²⁶ units, which a stop at zero can
+// double. F32 adds 2⁻²³ at 2.
 func TestModelInspectPrintsErrorBounds(t *testing.T) {
 	path := writeFlatModel(t, 1, 0)
-	if output, err := runModelCommand("inspect", path); err != nil || !strings.Contains(output, "averaged  2.4e-07 ") {
-		t.Errorf("output is %q with error %v, expected the bound 2.4e-07", output, err)
+	if output, err := runModelCommand("inspect", path); err != nil || !strings.Contains(output, "averaged  3.59e-07 ") {
+		t.Errorf("output is %q with error %v, expected the bound 3.59e-07", output, err)
 	}
 	output, err := runModelCommand("inspect", "--json", "--workstations=2400", "--update-norm=0.001", path)
 	var description modelDescription
 	if err != nil || json.Unmarshal([]byte(output), &description) != nil {
 		t.Fatalf("output is %q with error %v, expected a description", output, err)
 	}
-	if bound := description.Precision.ErrorBounds["parameters"]; math.Abs(bound.Settled/1.993e-7-1) > 0.001 ||
-		math.Abs(bound.Initial/7.159e-5-1) > 0.001 {
-		t.Errorf("bound is %+v, expected 1.993e-7 and 7.159e-5", bound)
+	if bound := description.Precision.ErrorBounds["parameters"]; math.Abs(bound.Settled/2.164e-7-1) > 0.001 ||
+		math.Abs(bound.Initial/8.035e-5-1) > 0.001 {
+		t.Errorf("bound is %+v, expected 2.164e-7 and 8.035e-5", bound)
 	}
 }
 

@@ -1,6 +1,10 @@
 package model
 
-import "tavora.example/fedledger/internal/model/safetensors"
+import (
+	"math"
+
+	"tavora.example/fedledger/internal/model/safetensors"
+)
 
 // TrainingState is a canonical file with the state of its server optimizer, which may be nil.
 type TrainingState struct {
@@ -53,7 +57,7 @@ func (manifest *Manifest) ApplyOptimizer(
 			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
 			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
 				limit, digits[index]),
-			digits: digits[index],
+			digits: digits[index], overshoot: limit / scale * digits[index].getMaxOvershoot(encoding.MemberCount),
 		}
 		if roles[index] == roleWeight {
 			steps[index].optimizer = weightStep
@@ -83,7 +87,9 @@ type tensorStep struct {
 	dtype        safetensors.DType
 	global, next []byte
 	// resolution is the difference that one integer unit of the aggregate represents.
-	resolution    float64
+	resolution float64
+	// overshoot is the most by which the workstations' rounding moves a value, for stopAtZero.
+	overshoot     float64
 	elementLimits elementLimits
 	digits        tensorDigits
 	round         uint64
@@ -100,14 +106,14 @@ func (step *tensorStep) applyChunk(chunk chunk, sums, aggregate []int32) {
 	}
 	resolution := step.resolution
 	if step.dtype == safetensors.F32 &&
-		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums, resolution) {
+		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums, resolution, step.overshoot) {
 		return
 	}
 	_, largest := step.dtype.GetPositiveRange()
 	var buffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := buffer.load(step.dtype, step.global, start, chunk.end)
-		addSums(values, sums[start-chunk.start:], resolution, largest)
+		addSums(values, sums[start-chunk.start:], resolution, step.overshoot, largest)
 		step.storeTile(chunk, start, values)
 	}
 }
@@ -137,10 +143,24 @@ func (step *tensorStep) applyDifferences(chunk chunk, sums, aggregate []int32) {
 			if step.isVariance {
 				lowest = smallest
 			}
-			values[index] = clampValue(values[index]+difference, lowest, largest)
+			value := values[index] + difference
+			if step.optimizer == nil {
+				value = stopAtZero(values[index], value, step.getOvershoot(values[index]))
+			}
+			values[index] = clampValue(value, lowest, largest)
 		}
 		step.storeTile(chunk, start, values)
 	}
+}
+
+// getOvershoot returns that of the element with the value global. It includes the errors of float64, which exceed the
+// unit of digits.
+func (step *tensorStep) getOvershoot(global float64) float64 {
+	overshoot := step.overshoot
+	if step.elementLimits.areUnequal() {
+		overshoot *= step.elementLimits.computeShare(global)
+	}
+	return float64(overshoot) + float64(math.Abs(global)*0x1p-48)
 }
 
 // clampValue returns the nearest value in [lowest, largest], and lowest for NaN.

@@ -31,8 +31,8 @@ type Budgets struct {
 	scale, allowance uint64
 	// They share coordinateScale in the same way, so that no coordinate of their sum wraps around the field.
 	coordinateScale, coordinateAllowance uint64
-	// digitBits is that of the low digits of each of digitClasses, or 0 if the round uses none.
-	digitBits [len(digitClasses)]int
+	// digitFormats has that of each of digitClasses.
+	digitFormats [len(digitClasses)]digitFormat
 	// packedScale is coordinateScale for the coordinates that packing packs.
 	packedScale uint64
 	packing     Packing
@@ -46,13 +46,13 @@ func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 		budgets.scale = min(budgets.scale, encoding.ScaleLimit)
 	}
 	for index, class := range digitClasses {
-		bitCount, allowance := class.chooseBitCount(manifest, encoding.MemberCount, budgets.scale)
-		budgets.digitBits[index] = bitCount
+		format, allowance := class.chooseFormat(manifest, encoding.MemberCount, budgets.scale)
+		budgets.digitFormats[index] = format
+		budgets.coordinateAllowance = max(budgets.coordinateAllowance, maxCarry<<format.bitCount)
 		budgets.allowance += allowance
 	}
 	budgets.allowance += computeRoundingAllowance(manifest.GetUpdateLength(encoding.Metrics)) +
 		uint64(len(encoding.Metrics))*getInvalidTallyNorm(encoding.MemberCount)
-	budgets.coordinateAllowance = maxCarry << slices.Max(budgets.digitBits[:])
 	budgets.coordinateScale = field.Modulus/2 - uint64(encoding.MemberCount)*(budgets.coordinateAllowance+1)
 	return budgets
 }

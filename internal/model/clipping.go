@@ -14,6 +14,8 @@ type Clipping struct {
 	StatisticsFactor float64 `json:"statistics_factor"`
 	// TensorFactors has each factor below 1, by the tensor's name.
 	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
+	// UnresolvedTensors names the F64 tensors with a changed value whose rounding error may exceed 1% of it.
+	UnresolvedTensors []string `json:"unresolved_tensors,omitempty"`
 	// Levels has the norm of each tensor's differences before clipping.
 	Levels NormLevels `json:"-"`
 }
@@ -92,6 +94,9 @@ func (update *update) describeClipping() Clipping {
 		default:
 			clipping.Factor = min(clipping.Factor, tensor.factor)
 			squaredNorm += tensor.squaredNorm
+		}
+		if tensor.hasUnresolvedValue {
+			clipping.UnresolvedTensors = append(clipping.UnresolvedTensors, tensor.Name)
 		}
 		if tensor.factor < 1 {
 			clipping.TensorFactors[tensor.Name] = tensor.factor

@@ -1,13 +1,12 @@
 package model
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // Half of the values decay to about one integer unit, as an optimizer's second moments of dead neurons do.
@@ -59,10 +58,47 @@ func TestFallingValuesStayNonNegativeWithUnequalWeights(t *testing.T) {
 	}
 	next, _ := manifest.ApplyOptimizer(Optimizer{}, TrainingState{Model: global}, aggregate, encoding,
 		Weight{totalSampleCount, totalSampleCount}, passedTest)
-	knownissue.ExpectFailure(t, "a workstation of small weight rounds a value below zero", func() error {
-		if minimum := slices.Min(readValues(next.Model, "table")); minimum < 0 {
-			return fmt.Errorf("the minimum is %g, expected at least 0", minimum)
+	if minimum := slices.Min(readValues(next.Model, "table")); minimum < 0 {
+		t.Errorf("the minimum is %g, expected at least 0", minimum)
+	}
+}
+
+// The tensor has both signs, as a covariance has beside its diagonal, and each element falls to zero at all sites.
+func TestNoElementGetsASignThatAllSitesLack(t *testing.T) {
+	for _, hasF32Digits := range []bool{true, false} {
+		if !hasF32Digits {
+			disableF32Digits(t)
 		}
-		return nil
-	})
+		for _, dtype := range floatTypes {
+			for _, memberCount := range []int{3, 70} {
+				random := rand.New(rand.NewPCG(1, 1))
+				initial := make([]float64, 203)
+				for index := range initial {
+					initial[index] = float64(index%2*2-1) * math.Pow(10, 4-8*random.Float64())
+				}
+				consortium := newTestConsortium(buildFile(nil, newTensor("table", dtype, initial...)))
+				zeros := buildFile(nil, newTensor("table", dtype, make([]float64, len(initial))...))
+				consortium.applyRound(slices.Repeat([][]byte{zeros}, memberCount)...)
+				for index, actual := range readValues(consortium.global, "table") {
+					if actual*initial[index] < 0 || math.Abs(actual) > 0.1 {
+						t.Fatalf("%s, memberCount=%d: %g fell to %g, expected about 0 with the same sign",
+							dtype, memberCount, initial[index], actual)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Each step is two units, which is within the overshoot of four workstations.
+func TestValueThatHasStoppedAtZeroMovesOn(t *testing.T) {
+	disableF32Digits(t)
+	const unit = 0x1p-26
+	manifest, global := inferModel(buildFile(nil, newTensor("table", safetensors.F32, unit)))
+	for _, expected := range []float64{0, -2 * unit, -4 * unit} {
+		global, _ = manifest.ApplyAggregate(global, []int32{-2}, newPlainEncoding(1, 4), Weight{1, 1}, passedTest)
+		if actual := readValues(global, "table")[0]; actual != expected {
+			t.Errorf("value=%g, expected %g", actual, expected)
+		}
+	}
 }

@@ -15,13 +15,16 @@ import (
 // two digits is random, so the sums of the digits show only their exact total. With plain carries, they would tell the
 // sites' values (1200, 0, 0) from (400, 400, 400) (journal/units-and-digits.md).
 const (
-	lowDigitCount = 4
-	// These limit the low digits to 4.8 MB and 256 KiB of an update, and cover covariances of 512 and 127 features.
+	// An element has as many low digits as the length of its class and the budgets of the roster allow.
+	minDigitCount, maxDigitCount = 4, 32
+	// These cover covariances of 512 and 127 features.
 	maxF64DigitElementCount, maxF32DigitElementCount = 300_000, 1 << 14
+	// These limit the low digits to 19.2 MB and 256 KiB of an update.
+	maxF64DigitLength, maxF32DigitLength = 16 * maxF64DigitElementCount, minDigitCount * maxF32DigitElementCount
 	// With fewer than minDigitBits, the low digits are zero.
 	minDigitBits, maxDigitBits = 3, 9
-	// sufficientDigitBits gives the precision of the element limits under a limit of 2³⁷, and clips no element.
-	sufficientDigitBits = 7
+	// sufficientFractionBits gives the precision of the element limits under a limit of 2³⁷, and clips no element.
+	sufficientFractionBits = 28
 	// maxCarry exceeds every carry's noise: the sampler's terms end at 22 of their deviations.
 	maxCarry = 70
 )
@@ -33,14 +36,34 @@ var getCarryDistribution = sync.OnceValue(func() *gaussian.Distribution {
 // digitClass limits the digits of the tensors of one dtype. Each class has its own budget, so that the many small F32
 // tensors of a network take no bits from an F64 one.
 type digitClass struct {
-	dtype           safetensors.DType
-	maxElementCount int
+	dtype                      safetensors.DType
+	maxElementCount, maxLength int
 	// budgetDivisor limits the digits' budgets to a part of the scale. A faulty member can use its own anywhere.
 	budgetDivisor uint64
 }
 
 var digitClasses = [...]digitClass{
-	{safetensors.F64, maxF64DigitElementCount, 8}, {safetensors.F32, maxF32DigitElementCount, 32},
+	{safetensors.F64, maxF64DigitElementCount, maxF64DigitLength, 8},
+	{safetensors.F32, maxF32DigitElementCount, maxF32DigitLength, 32},
+}
+
+// digitFormat is the number of low digits of an element, and the bits of each. The zero value has no digits.
+type digitFormat struct {
+	digitCount, bitCount int
+}
+
+// getFractionBits returns the precision that the low digits add.
+func (format digitFormat) getFractionBits() int { return format.digitCount * format.bitCount }
+
+func (format digitFormat) arePresent() bool { return format.digitCount > 0 }
+
+// getLowestUnit returns the value of the lowest digit relative to the high one, or 1 without digits.
+func (format digitFormat) getLowestUnit() float64 { return math.Ldexp(1, -format.getFractionBits()) }
+
+// getLength returns the number of integers that an update reserves for the low digits of elementCount elements. It
+// must not depend on the roster, which is not known when a round opens.
+func (class digitClass) getLength(elementCount int) int {
+	return elementCount * min(maxDigitCount, class.maxLength/max(1, elementCount))
 }
 
 // listTensors returns the indexes of the tensors with digits, which are the smallest, and their number of elements.
@@ -67,95 +90,118 @@ func (class digitClass) listTensors(manifest *Manifest) (indexes []int, elementC
 func (manifest *Manifest) countLowDigits() (count int) {
 	for _, class := range digitClasses {
 		_, elementCount := class.listTensors(manifest)
-		count += lowDigitCount * elementCount
+		count += class.getLength(elementCount)
 	}
 	return count
 }
 
-// chooseBitCount returns the most bits of a digit that the budgets allow, and what they add to each member's budget.
-func (class digitClass) chooseBitCount(
+// chooseFormat returns the most precise format that the budgets allow, and what it adds to each member's budget.
+func (class digitClass) chooseFormat(
 	manifest *Manifest, memberCount int, scale uint64,
-) (bitCount int, allowance uint64) {
+) (best digitFormat, allowance uint64) {
 	_, elementCount := class.listTensors(manifest)
-	// A digit has a deviation of 3.02 bases, so the norm exceeds this many bases with a probability below e⁻⁷².
-	baseCount := uint64(math.Ceil(3.1 * (math.Sqrt(float64((1+lowDigitCount)*elementCount)) + 12)))
-	for bitCount := maxDigitBits; bitCount >= minDigitBits && elementCount > 0; bitCount-- {
-		if uint64(memberCount)*baseCount<<bitCount <= min(scale, minScale)/class.budgetDivisor {
-			return bitCount, baseCount << bitCount
+	for digitCount := minDigitCount; digitCount <= class.getLength(elementCount)/max(1, elementCount); digitCount++ {
+		// A digit has a deviation of 3.02 bases, so the norm exceeds this many bases with a probability below e⁻⁷².
+		baseCount := uint64(math.Ceil(3.1 * (math.Sqrt(float64((1+digitCount)*elementCount)) + 12)))
+		for bitCount := minDigitBits; bitCount <= maxDigitBits; bitCount++ {
+			format := digitFormat{digitCount, bitCount}
+			if uint64(memberCount)*baseCount<<bitCount <= min(scale, minScale)/class.budgetDivisor &&
+				format.getFractionBits() > best.getFractionBits() {
+				best = format
+				allowance = baseCount << bitCount
+			}
 		}
 	}
-	return 0, 0
+	return best, allowance
 }
 
-// tensorDigits locates the low digits of one tensor. Those of an element are adjacent, with the lowest first. A tensor
-// without digits has no bits.
+// tensorDigits locates the low digits of one tensor. Those of an element are adjacent, with the lowest first.
 type tensorDigits struct {
-	offset, bitCount int
+	offset int
+	digitFormat
 }
 
 // listDigits returns the digits of each tensor.
 func (manifest *Manifest) listDigits(budgets Budgets) []tensorDigits {
 	digits := make([]tensorDigits, len(manifest.Tensors))
-	offset := manifest.CountParameters()
+	classOffset := manifest.CountParameters()
 	for classIndex, class := range digitClasses {
-		indexes, _ := class.listTensors(manifest)
+		indexes, elementCount := class.listTensors(manifest)
+		format := budgets.digitFormats[classIndex]
+		offset := classOffset
 		for _, index := range indexes {
-			digits[index] = tensorDigits{offset, budgets.digitBits[classIndex]}
-			offset += lowDigitCount * manifest.Tensors[index].CountElements()
+			digits[index] = tensorDigits{offset, format}
+			offset += format.digitCount * manifest.Tensors[index].CountElements()
 		}
+		classOffset += class.getLength(elementCount)
 	}
 	return digits
 }
 
-func (digits tensorDigits) arePresent() bool { return digits.bitCount > 0 }
-
-// getLowestUnit returns the value of the lowest digit relative to the high one, or 1 without digits.
-func (digits tensorDigits) getLowestUnit() float64 {
-	return 1 / float64(int64(1)<<(lowDigitCount*digits.bitCount))
-}
-
 // selectLowDigits returns the part of an update or an aggregate that starts with the low digits of the element start.
 func (digits tensorDigits) selectLowDigits(vector []int32, start int) []int32 {
-	return vector[digits.offset+lowDigitCount*start:]
+	return vector[digits.offset+digits.digitCount*start:]
 }
 
-// splitProducts writes the digits of differences times factor. It rounds to the nearest lowest unit, but with
-// isNonNegative a fall is rounded toward zero.
-func (digits tensorDigits) splitProducts(
-	highDigits, lowDigits []int32, differences []float64, factor float64, isNonNegative bool, source *prg.WordStream,
+// splitProducts writes the digits of differences times factor, rounded to the nearest lowest unit.
+func (format digitFormat) splitProducts(
+	highDigits, lowDigits []int32, differences []float64, factor float64, source *prg.WordStream,
 ) {
 	distribution := getCarryDistribution()
 	shift := distribution.FractionBits
-	var buffer [lowDigitCount * tileLength]int64
-	noise := buffer[:lowDigitCount*len(differences)]
+	noise := make([]int64, format.digitCount*len(differences))
 	distribution.FillSamples(noise, source)
+	words := source.DrawWords(len(noise))
 	for index, difference := range differences {
-		product := float64(difference * factor)
-		isTruncated := isNonNegative && product < 0
-		if isTruncated {
-			// The reduction exceeds the rounding errors of float64, which could take a value that falls to 0 below it.
-			product = float64(product * (1 - 0x1p-50))
+		first := format.digitCount * index
+		end := first + format.digitCount
+		highDigit := format.splitValue(lowDigits[first:end], float64(difference*factor), words[first:end])
+		var carry int64
+		for position := first; position < end; position++ {
+			value := int64(lowDigits[position]) + carry
+			carry = (value<<(shift-format.bitCount) + noise[position] + 1<<(shift-1)) >> shift
+			lowDigits[position] = int32(value - carry<<format.bitCount)
 		}
-		whole, fraction := math.Modf(product)
-		if fraction /= digits.getLowestUnit(); !isTruncated {
-			fraction = math.Round(fraction)
-		}
-		value := int64(fraction)
-		for position := lowDigitCount * index; position < lowDigitCount*(index+1); position++ {
-			carry := (value<<(shift-digits.bitCount) + noise[position] + 1<<(shift-1)) >> shift
-			lowDigits[position] = int32(value - carry<<digits.bitCount)
-			value = carry
-		}
-		highDigits[index] = int32(int64(whole) + value)
+		highDigits[index] = highDigit + int32(carry)
 	}
 }
 
-// joinDigits returns the value of an element in units of its high digit. The low digits add up exactly, also if they
-// have any values, because 31 + 3·maxDigitBits is below 63.
-func (digits tensorDigits) joinDigits(highDigit int32, lowDigits []int32) float64 {
-	var low int64
-	for _, digit := range slices.Backward(lowDigits[:lowDigitCount]) {
-		low = low<<digits.bitCount + int64(digit)
+// splitValue writes the low digits of value without carries, and returns its high digit. It adds the uniform words to
+// the last bit of the float64 and to all below it. With zeros there, a sum would show the values of the sites whose
+// values are far smaller than the others.
+func (format digitFormat) splitValue(lowDigits []int32, value float64, words []uint32) int32 {
+	const float64FractionBits = 52
+	randomBitCount := 0
+	if value != 0 {
+		_, exponent := math.Frexp(value)
+		randomBitCount = format.getFractionBits() + exponent - float64FractionBits
 	}
-	return float64(highDigit) + float64(float64(low)*digits.getLowestUnit())
+	base := float64(int32(1) << format.bitCount)
+	highDigit := int32(value)
+	remainder := value - float64(highDigit)
+	for position := range slices.Backward(lowDigits) {
+		remainder *= base
+		if position == 0 {
+			remainder = math.Round(remainder)
+		}
+		digit := int32(remainder)
+		remainder -= float64(digit)
+		bitCount := min(format.bitCount, max(0, randomBitCount-position*format.bitCount))
+		lowDigits[position] = digit + int32(words[position]&(1<<bitCount-1))
+	}
+	return highDigit
+}
+
+// joinDigits returns the value of an element in units of its high digit. The noise of the carries cancels in integers,
+// which leave each digit at most half of the base, so the sum of floats has only a small relative error.
+func (format digitFormat) joinDigits(highDigit int32, lowDigits []int32) float64 {
+	inverseBase := 1 / float64(int32(1)<<format.bitCount)
+	var carry int64
+	fraction := 0.0
+	for _, digit := range lowDigits[:format.digitCount] {
+		value := int64(digit) + carry
+		carry = (value + 1<<(format.bitCount-1)) >> format.bitCount
+		fraction = float64((fraction + float64(value-carry<<format.bitCount)) * inverseBase)
+	}
+	return float64(int64(highDigit)+carry) + fraction
 }

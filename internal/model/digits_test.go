@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -55,8 +56,8 @@ func TestF64ValuesThatFallToZeroStayNonNegative(t *testing.T) {
 
 // Plain carries would give each digit's sum one value for the first sites, and another for the second.
 func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
-	const drawCount = 400 * tileLength
-	digits := tensorDigits{bitCount: maxDigitBits}
+	const drawCount, lowDigitCount = 400 * tileLength, minDigitCount
+	digits := digitFormat{lowDigitCount, maxDigitBits}
 	source := prg.NewWordStream([32]byte{})
 	var frequencies [lowDigitCount + 1]map[int32]float64
 	for position := range frequencies {
@@ -69,7 +70,7 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 			var sums, update [(lowDigitCount + 1) * tileLength]int32
 			for _, value := range sites {
 				digits.splitProducts(update[:], update[tileLength:], slices.Repeat([]float64{value}, tileLength),
-					1, false, source)
+					1, source)
 				for index, digit := range update {
 					sums[index] += digit
 				}
@@ -99,10 +100,33 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 	}
 }
 
+// Without random bits, the low digits of a large value would be zero, and those of the sum would be the small value.
+func TestLargeValueHidesASmallOne(t *testing.T) {
+	format := digitFormat{maxDigitCount, maxDigitBits}
+	source := prg.NewWordStream([32]byte{})
+	var high [tileLength]int32
+	var low [maxDigitCount * tileLength]int32
+	format.splitProducts(high[:], low[:], slices.Repeat([]float64{1 << 20}, tileLength), 1, source)
+	// The bit of 2⁻³¹ is the first that has no random part.
+	for _, hiddenBitCount := range []int{1, 100, format.getFractionBits() - 31} {
+		oneCount := 0
+		for index := range tileLength {
+			total := new(big.Int)
+			for _, digit := range slices.Backward(low[maxDigitCount*index:][:maxDigitCount]) {
+				total.Add(total.Lsh(total, maxDigitBits), big.NewInt(int64(digit)))
+			}
+			oneCount += int(total.Bit(hiddenBitCount - 1))
+		}
+		if oneCount < tileLength*2/5 || oneCount > tileLength*3/5 {
+			t.Errorf("bit %d is set in %d of %d totals, expected half", hiddenBitCount-1, oneCount, tileLength)
+		}
+	}
+}
+
 func TestDigitsFitTheBudgetOfTheLightestMember(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, test := range []struct{ elementCount, memberCount, expectedBitCount int }{
-		{1, 4, 9}, {81, 2400, 5}, {maxF64DigitElementCount, 4, 9}, {10_000, 2400, 0},
+		{1, 4, 288}, {81, 2400, 128}, {maxF64DigitElementCount, 4, 128}, {10_000, 2400, 0},
 		{maxF64DigitElementCount + 1, 4, 0},
 	} {
 		manifest, global := inferModel(buildF64(make([]float64, test.elementCount)...))
@@ -114,8 +138,9 @@ func TestDigitsFitTheBudgetOfTheLightestMember(t *testing.T) {
 		weight := Weight{1, 1 << 40}
 		clipping := requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 		err := budgets.CheckEncoded(update, weight)
-		if err != nil || clipping.Factor != 1 || budgets.digitBits[0] != test.expectedBitCount {
-			t.Errorf("%+v: error=%v, factor=%g and digitBits=%d", test, err, clipping.Factor, budgets.digitBits[0])
+		format := budgets.digitFormats[0]
+		if err != nil || clipping.Factor != 1 || format.getFractionBits() != test.expectedBitCount {
+			t.Errorf("%+v: error=%v, factor=%g and format=%+v", test, err, clipping.Factor, format)
 		}
 	}
 }
@@ -126,10 +151,11 @@ func TestSmallestTensorsOfEachClassGetDigits(t *testing.T) {
 		manifest.Tensors[index].DType = safetensors.F64
 	}
 	start := manifest.CountParameters()
-	expected := []tensorDigits{{}, {start + 12, 7}, {start + 28, 4}, {start, 7}, {}}
+	f64Format, f32Format := digitFormat{32, 6}, digitFormat{32, 4}
+	expected := []tensorDigits{{}, {start + 96, f64Format}, {start + 224, f32Format}, {start, f64Format}, {}}
 	actual := manifest.listDigits(manifest.NewBudgets(Encoding{MemberCount: 1100}))
-	if length := manifest.GetUpdateLength(nil); !slices.Equal(actual, expected) || length != start+68 {
-		t.Errorf("digits=%v and length=%d, expected %v and %d", actual, length, expected, start+68)
+	if length := manifest.GetUpdateLength(nil); !slices.Equal(actual, expected) || length != start+544 {
+		t.Errorf("digits=%v and length=%d, expected %v and %d", actual, length, expected, start+544)
 	}
 }
 

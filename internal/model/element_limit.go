@@ -27,7 +27,7 @@ func (encoding Encoding) newElementLimits(
 	spec TensorSpec, role tensorRole, global []byte, limit float64, digits tensorDigits,
 ) elementLimits {
 	isPlain := role == roleWeight && encoding.NormLimit != 0 || encoding.countPackedCoordinates(spec, role, digits) > 0
-	if isPlain || digits.bitCount >= sufficientDigitBits || limit <= minElementLimit || !spec.isEncoded() {
+	if isPlain || digits.getFractionBits() >= sufficientFractionBits || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}
 	ratio := fullLimitValueRatio * limit / spec.computeNorm(global) * math.Sqrt(float64(spec.CountElements()))

@@ -5,7 +5,8 @@ import "slices"
 // GetRoundingBound returns the largest distance between a coordinate of Tensors[tensorIndex] after ApplyAggregate and
 // the exact result of the creditedCount clipped updates, for a result of at most magnitude in absolute value. It is one
 // integer unit for each workstation, plus the final rounding to the dtype. The tensor must be averaged, and
-// encoding.NormLimit must be at least its limit.
+// encoding.NormLimit must be at least its limit. A coordinate that stopAtZero has made 0 is within the bound for
+// creditedCount + encoding.MemberCount.
 func (manifest *Manifest) GetRoundingBound(
 	tensorIndex int, encoding Encoding, credited Weight, creditedCount int, magnitude float64,
 ) float64 {
@@ -36,7 +37,7 @@ type ErrorBound struct {
 
 // ListErrorBounds returns the bound of each averaged tensor that is not tied, by name, for a round from the canonical
 // file global in which no tensor changes by more than the L2 norm updateNorm. It is GetRoundingBound for a roster whose
-// credited members have at least the average weight.
+// credited members have at least the average weight, and includes stopAtZero.
 func (manifest *Manifest) ListErrorBounds(
 	global []byte, encoding Encoding, updateNorm float64,
 ) (map[string]ErrorBound, error) {
@@ -52,7 +53,9 @@ func (manifest *Manifest) ListErrorBounds(
 	bounds := map[string]ErrorBound{}
 	for index, limit := range manifest.listLimits(tensors, encoding) {
 		if spec := manifest.Tensors[index]; spec.isEncoded() {
-			limitShare := float64(encoding.MemberCount) * digits[index].getLowestUnit() / float64(budgets.scale)
+			unitCount := float64(float64(encoding.MemberCount)*digits[index].getLowestUnit()) +
+				digits[index].getMaxOvershoot(encoding.MemberCount)
+			limitShare := unitCount / float64(budgets.scale)
 			magnitude := spec.findLargestMagnitude(tensors[index]) + updateNorm
 			bounds[spec.Name] = ErrorBound{
 				Settled: spec.computeErrorBound(limitShare, limit, magnitude),

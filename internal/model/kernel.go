@@ -104,13 +104,24 @@ func sumSquares(vector []int32) (high, low uint64) {
 	return high, low
 }
 
+// stopAtZero returns 0 for a next value that is beyond zero, as seen from global, by at most overshoot. Rounding alone
+// can take it there, although a mean never has a sign that all its terms lack. From 0, such terms are rounded without a
+// change of sign, and other terms move the value freely (journal/bug-decaying-values-became-negative.md).
+func stopAtZero(global, next, overshoot float64) float64 {
+	if math.Abs(next) <= overshoot && global != 0 && math.Signbit(global) != math.Signbit(next) {
+		return 0
+	}
+	return next
+}
+
 // tryApplyF32 processes the common dtype in one pass (journal/model-encoding.md). It fails if a result exceeds the
 // largest F32 value. The caller then repeats the chunk on the general path, whose other results are identical.
-func tryApplyF32(nextData, globalData []byte, sums []int32, unit float64) bool {
+func tryApplyF32(nextData, globalData []byte, sums []int32, unit, overshoot float64) bool {
 	next := safetensors.SplitElements[[4]byte](nextData, len(sums))[:len(sums)]
 	global := safetensors.SplitElements[[4]byte](globalData, len(sums))[:len(sums)]
-	for index := tryApplyF32AVX2(next, global, sums, unit); index < len(sums); index++ {
-		value := widenF32(&global[index]) + float64(float64(sums[index])*unit)
+	for index := tryApplyF32AVX2(next, global, sums, unit, overshoot); index < len(sums); index++ {
+		value := widenF32(&global[index])
+		value = stopAtZero(value, value+float64(float64(sums[index])*unit), overshoot)
 		if math.Float64bits(value)<<1 > math.Float64bits(math.MaxFloat32)<<1 {
 			return false
 		}
@@ -120,9 +131,10 @@ func tryApplyF32(nextData, globalData []byte, sums []int32, unit float64) bool {
 }
 
 // addSums adds sums times unit to values, and clamps the results to a magnitude of largest.
-func addSums(values []float64, sums []int32, unit, largest float64) {
-	for index := addSumsAVX2(values, sums, unit, largest); index < len(values); index++ {
-		values[index] = clampValue(values[index]+float64(float64(sums[index])*unit), -largest, largest)
+func addSums(values []float64, sums []int32, unit, overshoot, largest float64) {
+	for index := addSumsAVX2(values, sums, unit, overshoot, largest); index < len(values); index++ {
+		value := stopAtZero(values[index], values[index]+float64(float64(sums[index])*unit), overshoot)
+		values[index] = clampValue(value, -largest, largest)
 	}
 }
 

@@ -74,6 +74,14 @@ func clampVector(value, lowest, largest floatVector) floatVector {
 	return largest.Merge(value.Merge(lowest, value.GreaterEqual(lowest)), value.Greater(largest))
 }
 
+// stopVectorAtZero is stopAtZero.
+func stopVectorAtZero(global, next, overshoot floatVector) floatVector {
+	var zero archsimd.Int64x4
+	isNear := next.Max(zero.AsFloat64x4().Sub(next)).LessEqual(overshoot)
+	hasCrossed := zero.Greater(global.AsInt64x4().Xor(next.AsInt64x4())).And(global.NotEqual(zero.AsFloat64x4()))
+	return zero.AsFloat64x4().Merge(next, isNear.And(hasCrossed))
+}
+
 func roundProductsAVX2(destination []int32, differences []float64, words []uint32, factor float64) int {
 	if !archsimd.X86.AVX2() {
 		return 0
@@ -140,18 +148,20 @@ func sumSquaresAVX2(vector []int32) (highSum, lowSum uint64, count int) {
 }
 
 // tryApplyF32AVX2 stops before the first vector with a result that is not a finite F32 value.
-func tryApplyF32AVX2(nextData, globalData [][4]byte, sums []int32, unit float64) (count int) {
+func tryApplyF32AVX2(nextData, globalData [][4]byte, sums []int32, unit, overshoot float64) (count int) {
 	if !archsimd.X86.AVX2() {
 		return 0
 	}
 	units := repeat(unit)
+	overshoots := repeat(overshoot)
 	largest := repeat(math.MaxFloat32)
 	sumVectors := lanes.Split[archsimd.Int32x4](sums)
 	next := lanes.Split[archsimd.Float32x4](nextData)[:len(sumVectors)]
 	global := lanes.Split[archsimd.Float32x4](globalData)[:len(sumVectors)]
 	magnitudeMask := archsimd.BroadcastUint64x4(math.MaxInt64)
 	for index, sum := range sumVectors {
-		value := global[index].ConvertToFloat64().Add(sum.ConvertToFloat64().Mul(*units))
+		value := global[index].ConvertToFloat64()
+		value = stopVectorAtZero(value, value.Add(sum.ConvertToFloat64().Mul(*units)), *overshoots)
 		if value.AsUint64x4().And(magnitudeMask).AsFloat64x4().LessEqual(*largest).ToBits() != 1<<laneCount-1 {
 			break
 		}
@@ -162,16 +172,18 @@ func tryApplyF32AVX2(nextData, globalData [][4]byte, sums []int32, unit float64)
 	return count
 }
 
-func addSumsAVX2(values []float64, sums []int32, unit, largest float64) int {
+func addSumsAVX2(values []float64, sums []int32, unit, overshoot, largest float64) int {
 	if !archsimd.X86.AVX2() {
 		return 0
 	}
 	units := repeat(unit)
+	overshoots := repeat(overshoot)
 	lowerBound := repeat(-largest)
 	upperBound := repeat(largest)
 	vectors := splitFloats(values)
 	for index, sum := range lanes.Split[archsimd.Int32x4](sums)[:len(vectors)] {
-		vectors[index] = clampVector(vectors[index].Add(sum.ConvertToFloat64().Mul(*units)), *lowerBound, *upperBound)
+		value := stopVectorAtZero(vectors[index], vectors[index].Add(sum.ConvertToFloat64().Mul(*units)), *overshoots)
+		vectors[index] = clampVector(value, *lowerBound, *upperBound)
 	}
 	archsimd.ClearAVXUpperBits()
 	return len(vectors) * laneCount

@@ -10,6 +10,6 @@ func sumFloatSquaresAVX2(*[4]float64, []float64) int                      { retu
 func roundProductsAVX2(_ []int32, _ []float64, _ []uint32, _ float64) int { return 0 }
 func truncateNearZeroAVX2(_, _ []float64, _ float64) int                  { return 0 }
 func sumSquaresAVX2([]int32) (highSum, lowSum uint64, count int)          { return 0, 0, 0 }
-func tryApplyF32AVX2(_, _ [][4]byte, _ []int32, _ float64) int            { return 0 }
-func addSumsAVX2(_ []float64, _ []int32, _, _ float64) int                { return 0 }
+func tryApplyF32AVX2(_, _ [][4]byte, _ []int32, _, _ float64) int         { return 0 }
+func addSumsAVX2(_ []float64, _ []int32, _, _, _ float64) int             { return 0 }
 func roundAtThresholdsAVX2(_, _ []float64, _, _ float64) int              { return 0 }

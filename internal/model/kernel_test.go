@@ -15,6 +15,7 @@ import (
 // F64 tensors take the general path, so the same values in F64 are the reference for the F32 kernels.
 func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 	disableF32Digits(t)
+	digitClasses[0].maxElementCount = 0
 	rapid.Check(t, func(t *rapid.T) {
 		globalValue := float64(rapid.Float32Range(-100, 100).Draw(t, "global"))
 		sum := rapid.Int32().Draw(t, "sum")
@@ -34,11 +35,11 @@ func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 
 func TestFusedKernelLeavesOverflowToGeneralPath(t *testing.T) {
 	global := newF32("a", math.MaxFloat32).Data
-	if tryApplyF32(make([]byte, 4), global, []int32{1}, 0x1p103) ||
-		!tryApplyF32(make([]byte, 4), global, []int32{-1}, 0x1p103) {
+	if tryApplyF32(make([]byte, 4), global, []int32{1}, 0x1p103, 0) ||
+		!tryApplyF32(make([]byte, 4), global, []int32{-1}, 0x1p103, 0) {
 		t.Error("expected failure above the largest F32 value and success below it")
 	}
-	if tryApplyF32(make([]byte, 16), newF32("a", 0, 0, -math.MaxFloat32, 0).Data, []int32{0, 0, -1, 0}, 0x1p103) {
+	if tryApplyF32(make([]byte, 16), newF32("a", 0, 0, -math.MaxFloat32, 0).Data, []int32{0, 0, -1, 0}, 0x1p103, 0) {
 		t.Error("a vector with a result below the lowest F32 value is applied, expected failure")
 	}
 }
@@ -75,11 +76,11 @@ var elementKernels = map[string]func(input kernelInput){
 	},
 	"tryApplyF32": func(input kernelInput) {
 		next := make([]byte, 4*len(input.values))
-		tryApplyF32(next, newF32("a", input.left...).Data, input.getSums(), 1e-7)
+		tryApplyF32(next, newF32("a", input.left...).Data, input.getSums(), 1e-7, 300)
 		safetensors.F32.DecodeFloats(input.values, next)
 	},
-	"addSums":          func(input kernelInput) { addSums(input.values, input.getSums(), 1e-5, 1e4) },
-	"addSums with NaN": func(input kernelInput) { addSums(input.values, input.getSums(), math.Inf(1), 1e4) },
+	"addSums":          func(input kernelInput) { addSums(input.values, input.getSums(), 1e-5, 3e4, 1e4) },
+	"addSums with NaN": func(input kernelInput) { addSums(input.values, input.getSums(), math.Inf(1), 1, 1e4) },
 	"roundAtThresholds": func(input kernelInput) {
 		var thresholds []float64
 		for _, word := range input.words {

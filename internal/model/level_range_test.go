@@ -3,10 +3,11 @@ package model
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tavora.example/fedledger/internal/model/safetensors"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // checkMomentsAreResolved returns an error if a workstation's F64 values have a relative error above tolerance.
@@ -32,11 +33,38 @@ func TestMomentsInRawUnitsAreNotClipped(t *testing.T) {
 	}
 }
 
-func TestMomentsOverFifteenDecadesAreResolved(t *testing.T) {
-	if err := checkMomentsAreResolved(0.01, 4e12, 1, 4e-3); err != nil {
-		t.Error(err)
+func TestMomentsOverSixtyDecadesAreResolved(t *testing.T) {
+	for _, smallest := range []float64{4e-3, 1e-6, -1e-48} {
+		if err := checkMomentsAreResolved(1e-14, 4e12, 1, smallest); err != nil {
+			t.Error(err)
+		}
 	}
-	knownissue.ExpectFailure(t, "an F64 tensor resolves about 15 decades", func() error {
-		return checkMomentsAreResolved(0.01, 4e12, 1, 1e-6)
-	})
+}
+
+// The feature scales span 10⁸, so the diagonal of the Hessian spans 16 decades. Its first global values are zeros.
+func TestHessianIsResolvedOrReported(t *testing.T) {
+	for _, test := range []struct {
+		featureCount, memberCount int
+		isResolved                bool
+	}{{10, 2400, true}, {100, 60, true}, {512, 4, true}, {100, 2400, false}, {600, 4, false}} {
+		expected := make([]float64, test.featureCount*test.featureCount)
+		getScale := func(feature int) float64 { return math.Pow(1e8, float64(feature)/float64(test.featureCount-1)) }
+		for index := range expected {
+			expected[index] = 1e-5 * getScale(index/test.featureCount) * getScale(index%test.featureCount)
+		}
+		manifest, global := inferModel(buildF64(make([]float64, len(expected))...))
+		encoding := Encoding{MemberCount: test.memberCount}
+		encoding.NormLevels = NormLevels{ComputeNormLevel(math.Sqrt(sumFloatSquares(expected)))}
+		weight := Weight{1, uint64(test.memberCount)}
+		update := make([]int32, manifest.GetUpdateLength(nil))
+		clipping := requireValue(manifest.EncodeUpdate(update, global, buildF64(expected...), encoding, weight,
+			rand.NewChaCha8([32]byte{})))
+		next, _ := manifest.ApplyAggregate(global, update, encoding, weight, passedTest)
+		isResolved := slices.EqualFunc(readValues(next, "table"), expected, func(actual, expected float64) bool {
+			return math.Abs(actual/expected-1) < 1e-12
+		})
+		if isReported := len(clipping.UnresolvedTensors) > 0; isResolved != test.isResolved || isReported == isResolved {
+			t.Errorf("%+v: isResolved=%t and isReported=%t", test, isResolved, isReported)
+		}
+	}
 }

@@ -17,7 +17,7 @@ const (
 	// MetricKeyPrefix and a metric's name form the metadata key under which a trained file reports its value.
 	MetricKeyPrefix = "fedledger.metric."
 	// MaxUpdateLength is the largest result of GetUpdateLength.
-	MaxUpdateLength = MaxParameterCount + lowDigitCount*(maxF64DigitElementCount+maxF32DigitElementCount) +
+	MaxUpdateLength = MaxParameterCount + maxF64DigitLength + maxF32DigitLength +
 		MaxMetricCount*coordinatesPerMetric
 
 	coordinatesPerMetric = 3 * tallyLength

@@ -35,8 +35,8 @@ func TestOptimizersGiveTheSameBitsEverywhere(t *testing.T) {
 	}
 	manifest, global := inferModel(buildFile(nil, tensors...))
 	for optimizer, expected := range map[Optimizer]string{
-		testMomentum: "2607ea415b5e77670ccd4ea41e514bfcda3303a0e0b48000b37ee59a5b1e21fb",
-		testAdam:     "5990f9df754325a9f75f6dfd605b93f4e2da741a8a6896982f5c165ac554c0ee",
+		testMomentum: "55346f66b9b09aabeaaa30953963f8ba681592e3ba364a1ddb99b3a80008420e",
+		testAdam:     "d04599e70cead5c141412f08f8b7064bc409cd6fa5caae4ac344c8f1741bcbe0",
 	} {
 		random := rand.NewChaCha8([32]byte{})
 		state := TrainingState{Model: global}

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"io"
+	"math"
 
 	"tavora.example/fedledger/internal/secagg/prg"
 )
@@ -10,6 +11,16 @@ import (
 // roundingDeviationCount is the distance from zero, in standard deviations of the roster's rounding error, below which
 // a value of a non-negative tensor is not rounded down at random.
 const roundingDeviationCount = 8
+
+// getMaxOvershoot returns the number of units by which rounding can move the sum of memberCount updates. An error of
+// random rounding spans one unit, so by Hoeffding's inequality their sum exceeds 6·√memberCount with a probability below
+// e⁻⁷². Digits are rounded to the nearest.
+func (format digitFormat) getMaxOvershoot(memberCount int) float64 {
+	if format.arePresent() {
+		return float64(float64(memberCount) * format.getLowestUnit())
+	}
+	return min(float64(memberCount), 6*math.Sqrt(float64(memberCount)))
+}
 
 // drawIntegers rounds the clipped update. It lowers the tensors' factors until all of destination fits the budget.
 func (update *update) drawIntegers(destination []int32, random io.Reader) error {
@@ -54,8 +65,7 @@ func (update *update) roundChunk(destination []int32, chunk chunk, source *prg.W
 			tensor.elementLimits.scaleToTensorLimit(differences, trained)
 		}
 		if digits := tensor.digits; digits.arePresent() {
-			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), differences, factor,
-				!tensor.hasNegativeValue, source)
+			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), differences, factor, source)
 			return
 		}
 		words := source.DrawWords(len(differences))

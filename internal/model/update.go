@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -33,14 +34,16 @@ type tensorUpdate struct {
 	digits        tensorDigits
 	// maxBlockMeanSquare is the largest mean square of the differences in a packed block.
 	maxBlockMeanSquare float64
+	// minResolvedValue is the least magnitude of an F64 value whose error bound is 1% of it, and 0 for other dtypes.
+	minResolvedValue float64
 }
 
 // tensorSummary is the result of the first pass over a tensor or a chunk.
 type tensorSummary struct {
 	// squaredNorm is that of the differences. In clippingSquaredNorm, each is divided by its share in elementLimits.
 	squaredNorm, clippingSquaredNorm float64
-	// hasNegativeValue refers to the trained values.
-	hasNegativeValue bool
+	// hasNegativeValue refers to the trained values, and hasUnresolvedValue to those that have changed.
+	hasNegativeValue, hasUnresolvedValue bool
 }
 
 // EncodeUpdate clips the update from the canonical file global to the safetensors file trained, and writes integers
@@ -101,6 +104,10 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
 				limit, digits[index]),
 		}
+		if tensors[index].DType == safetensors.F64 {
+			tensors[index].minResolvedValue = 100 * digits[index].getMaxOvershoot(encoding.MemberCount) * limit /
+				float64(budgets.scale)
+		}
 	}
 	return &update{
 		manifest: manifest, encoding: encoding, budgets: budgets, weight: weight, tensors: tensors,
@@ -148,6 +155,7 @@ func (update *update) measureTensors() error {
 			meanSquare := summary.squaredNorm / float64(chunk.end-chunk.start)
 			tensor.maxBlockMeanSquare = max(tensor.maxBlockMeanSquare, meanSquare)
 		}
+		tensor.hasUnresolvedValue = tensor.hasUnresolvedValue || summary.hasUnresolvedValue
 		if total += summary.clippingSquaredNorm; !isFinite(total) {
 			return tensor.newNonFiniteError(chunks[index])
 		}
@@ -166,6 +174,11 @@ func (tensor *tensorUpdate) measureChunk(chunk chunk) (summary tensorSummary) {
 			squaredNorm = sumFloatSquares(differences)
 		}
 		summary.clippingSquaredNorm += squaredNorm
+		for index := 0; index < len(trained) && tensor.minResolvedValue > 0; index++ {
+			if differences[index] != 0 && trained[index] != 0 && math.Abs(trained[index]) < tensor.minResolvedValue {
+				summary.hasUnresolvedValue = true
+			}
+		}
 	})
 	return summary
 }

@@ -142,15 +142,17 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	for tensorIndex, spec := range manifest.Tensors[:len(floatTypes)] {
 		actual := readValues(next, spec.Name)
 		bound := manifest.GetRoundingBound(tensorIndex, encoding, weight, 1, 0.6)
+		zeroBound := manifest.GetRoundingBound(tensorIndex, encoding, weight, 1+encoding.MemberCount, 0.6)
 		for index, expected := range readValues(trained, spec.Name) {
-			if math.Abs(actual[index]-expected) > bound {
+			if distance := math.Abs(actual[index] - expected); distance > zeroBound ||
+				distance > bound && actual[index] != 0 {
 				t.Fatalf("%s[%d]=%g, expected %g", spec.Name, index, actual[index], expected)
 			}
 		}
 	}
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "16af3c6412234e4bed75bd5a259eb10718f18a4754df9ed967d0bfff2cfb50ee"
+	const expected = "624226e05717529f2f25995b928b93d33678f7bbb15af13b9bbc6afc9fcf1a2a"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}
