@@ -143,6 +143,11 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 	if opening.Epoch != state.Domain.Epoch {
 		return fmt.Errorf("round %d opens in epoch %d, expected %d", opening.Round, opening.Epoch, state.Domain.Epoch)
 	}
+	// The norm proof of two mask layers cannot bound a packed update.
+	if opening.UpdateBits != 0 && (opening.UpdateBits != membership.PackedUpdateBits || opening.MaskLayerCount != 1) {
+		return fmt.Errorf("round %d has update_bits=%d with %d mask layers, expected none, or %d with one",
+			opening.Round, opening.UpdateBits, opening.MaskLayerCount, membership.PackedUpdateBits)
+	}
 	if err := state.checkInvestigations(); err != nil {
 		return err
 	}

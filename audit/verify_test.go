@@ -152,6 +152,13 @@ func TestSignedLogThatBreaksRuleFails(t *testing.T) {
 			log.endRound(published).domain.Epoch++
 			log.openRound()
 		},
+		"update_bits=15 with 2 mask layers": func(log *testLog) {
+			log.endRound(published).domain.Round++
+			log.appendEntry(auditlog.RoundOpen{
+				Header: log.newHeader(auditlog.TypeRoundOpen), Epoch: log.domain.Epoch, MaskLayerCount: 2,
+				UpdateBits: 15,
+			})
+		},
 		`moves from hospital "hospital-3"`: func(log *testLog) {
 			log.endRound(published).changeWorkstation("workstation-3", "hospital-2", "key", false)
 		},

@@ -35,7 +35,8 @@ readonly parts='
 	3000   100  --validators 5
 	9000   100  --validators 4
 	57000  200  --validators 4 --short
-	2000   50   --validators 4 --members
+	1600   50   --validators 4 --members
+	200    10   --validators 4 --members --packed
 	1000   30   --validators 7 --members'
 
 # list_chunks prints the first seed, the number of seeds and the flags of each process. No two share a seed.

@@ -268,8 +268,9 @@ func (client *Client) getRoundTimeout() time.Duration {
 		opening := client.round.opening
 		hospitals, settings, manifest = opening.Hospitals, &opening.Settings, &opening.Manifest
 	}
+	// The ledger can end packing in any round, by turning on two mask layers.
 	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod) +
-		membership.ComputeLongestHold(hospitals, settings, settings.GetVectorLength(manifest))
+		membership.ComputeLongestHold(hospitals, settings, settings.GetUpdateLength(manifest))
 }
 
 // GetReceipt waits until the workstation is credited in round, or returns an *OutcomeError once it cannot be.

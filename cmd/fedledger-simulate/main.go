@@ -34,6 +34,7 @@ type options struct {
 	hasInvestigations    bool
 	hasSlowLinks         bool
 	hasRelays            bool
+	isPacked             bool
 	profilePath          string
 }
 
@@ -76,6 +77,7 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasInvestigations, "investigations", false, "investigate every round, not one in 16")
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.BoolVar(&selected.hasRelays, "relays", false, "make gateways use relays; without effect beside --links")
+	flags.BoolVar(&selected.isPacked, "packed", false, "set update_bits=15, with a model large enough for it")
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	cli.RequireDecimalFlags(command)
 	return command
@@ -118,6 +120,9 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 	schedule := generate(seed, validatorCount)
 	if selected.hasInvestigations {
 		schedule.InvestigateEveryRound()
+	}
+	if selected.isPacked {
+		schedule.PackUpdates()
 	}
 	if selected.hasSlowLinks {
 		schedule.DrawLinkRates()

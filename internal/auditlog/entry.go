@@ -68,6 +68,8 @@ type RoundOpen struct {
 	ModelDigest    wire.Digest `json:"model_digest"`
 	// MaskLayerCount is absent in the entries of formats 1 and 2.
 	MaskLayerCount int `json:"mask_layer_count,omitempty"`
+	// UpdateBits is 15 if the round packs its updates, and otherwise absent.
+	UpdateBits int `json:"update_bits,omitempty"`
 }
 
 // Roster ends the check-in phase.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,12 +21,42 @@ type updateReport struct {
 	Clipping  model.Clipping       `json:"clipping,omitzero"`
 	// IgnoredTensors lists the kept tensors that have changed.
 	IgnoredTensors []string `json:"ignored_tensors,omitempty"`
+	// Packing is nil unless some tensor is packed.
+	Packing *packingReport `json:"packing,omitempty"`
 	// refusal is why a workstation would refuse the update, or nil.
 	refusal error
 }
 
+// packingReport states what update_bits=15 gains and costs.
+type packingReport struct {
+	// SizeRatio is that of the packed update to one of 31 bits.
+	SizeRatio float64 `json:"size_ratio"`
+	// RoundingError is the squared error of the packed tensors over their squared norm. The errors of different
+	// workstations are independent, so the mean of WorkstationCount such updates has that fraction of the squared error.
+	RoundingError    float64 `json:"rounding_error"`
+	WorkstationCount int     `json:"workstation_count"`
+}
+
+func newPackingReport(
+	manifest *model.Manifest, settings *membership.Settings, tensors []model.TensorReport, memberCount int,
+) *packingReport {
+	sizeRatio := float64(settings.GetVectorLength(manifest)) / float64(settings.GetUpdateLength(manifest))
+	if sizeRatio == 1 {
+		return nil
+	}
+	var squaredError, squaredNorm float64
+	for _, tensor := range tensors {
+		if tensor.IsPacked {
+			squaredError += tensor.RoundingError * tensor.Norm * tensor.Norm
+			squaredNorm += tensor.Norm * tensor.Norm
+		}
+	}
+	return &packingReport{sizeRatio, squaredError / cmp.Or(squaredNorm, 1), memberCount}
+}
+
 func newModelCheckCommand() *cobra.Command {
 	var genesisPath string
+	var overrides map[string]string
 	var weight model.Weight
 	command := &cobra.Command{
 		Use:   "check GLOBAL_FILE TRAINED_FILE",
@@ -36,10 +68,11 @@ updates are like this one. The exit code is 1 if a workstation would refuse the 
 	}
 	flags := command.Flags()
 	flags.StringVar(&genesisPath, "genesis", "", "take rules and settings from this genesis file, not the defaults")
+	flags.StringToStringVar(&overrides, "set", nil, "override settings, such as update_bits=15 to predict its error")
 	flags.Uint64Var(&weight.SampleCount, "samples", 1250, "sample count of this workstation")
 	flags.Uint64Var(&weight.TotalSampleCount, "total-samples", 3_000_000, "sample count of all workstations in a round")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		checked, err := reportModelUpdate(genesisPath, arguments[0], arguments[1], weight)
+		checked, err := reportModelUpdate(genesisPath, arguments[0], arguments[1], overrides, weight)
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +80,9 @@ updates are like this one. The exit code is 1 if a workstation would refuse the 
 	})
 }
 
-func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model.Weight) (*updateReport, error) {
+func reportModelUpdate(
+	genesisPath, globalPath, trainedPath string, overrides map[string]string, weight model.Weight,
+) (*updateReport, error) {
 	var manifest *model.Manifest
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	if genesisPath != "" {
@@ -58,6 +93,16 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 		manifest = &genesis.Membership.Manifest
 		settings = genesis.Membership.Settings
 	}
+	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxTotalQuota))
+	if err := settings.UpdateExplicitly(overrides); err != nil {
+		return nil, err
+	}
+	if err := settings.ValidateEncoding(); err != nil {
+		return nil, err
+	}
+	if err := settings.CheckPackedMemberCount(memberCount); err != nil {
+		return nil, fmt.Errorf("--total-samples over --samples gives %w", err)
+	}
 	manifest, global, err := loadCanonicalModel(globalPath, manifest, model.InferOptions{})
 	if err != nil {
 		return nil, err
@@ -66,7 +111,6 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 	if err != nil {
 		return nil, err
 	}
-	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxTotalQuota))
 	// The first pass measures the norms, which set the limits of the second.
 	report := &updateReport{}
 	for range 2 {
@@ -80,6 +124,7 @@ func reportModelUpdate(genesisPath, globalPath, trainedPath string, weight model
 	if err != nil {
 		report.refusal = fmt.Errorf("a workstation would refuse this update: %w", err)
 	}
+	report.Packing = newPackingReport(manifest, &settings, report.Tensors, memberCount)
 	report.IgnoredTensors, err = manifest.ListIgnoredTensors(global, trained)
 	return report, err
 }
@@ -94,6 +139,15 @@ func (report *updateReport) writeTable(table io.Writer) {
 	if report.refusal == nil {
 		fmt.Fprintf(table, "\nThe norm is %.4g, and the smallest clipping factor is %.3g (%.3g for statistics).\n",
 			report.Clipping.Norm, report.Clipping.Factor, report.Clipping.StatisticsFactor)
+	}
+	if packing := report.Packing; packing != nil && report.refusal == nil {
+		worst := slices.MaxFunc(report.Tensors, func(left, right model.TensorReport) int {
+			return cmp.Compare(left.RoundingError, right.RoundingError)
+		})
+		fmt.Fprintf(table, "With update_bits=15 the update has %.0f%% of its size. The squared error of its packed "+
+			"tensors is %.3g%% of their squared norm, and most in %q with %.3g%%.\nThe mean of %d such updates has "+
+			"1/%[5]d of that squared error.\n", 100*packing.SizeRatio, 100*packing.RoundingError, worst.Name,
+			100*worst.RoundingError, packing.WorkstationCount)
 	}
 	for _, name := range report.Clipping.UnresolvedTensors {
 		fmt.Fprintf(table, "%q has values so far below its limit that their error may exceed 1%%. If they matter, "+

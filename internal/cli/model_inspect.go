@@ -29,6 +29,8 @@ type modelPrecision struct {
 	ErrorBounds      map[string]model.ErrorBound `json:"error_bounds"`
 	// RoundingError is the result of Manifest.ComputeRoundingError.
 	RoundingError float64 `json:"rounding_error"`
+	// HasPackedTensors reports that some tensors have no bound, and that RoundingError omits packed rounds.
+	HasPackedTensors bool `json:"packed_tensors,omitempty"`
 }
 
 func newModelInspectCommand() *cobra.Command {
@@ -76,6 +78,7 @@ func inspectModel(path, genesisPath string, precision modelPrecision) (*modelDes
 			return nil, err
 		}
 		manifest = &genesis.Membership.Manifest
+		settings = genesis.Membership.Settings
 		encoding, _ = genesis.Membership.GetCoarsestEncoding()
 	}
 	manifest, file, err := loadCanonicalModel(path, manifest, model.InferOptions{})
@@ -85,7 +88,26 @@ func inspectModel(path, genesisPath string, precision modelPrecision) (*modelDes
 	precision.WorkstationCount = encoding.MemberCount
 	precision.RoundingError = manifest.ComputeRoundingError(encoding)
 	precision.ErrorBounds, err = manifest.ListErrorBounds(file, encoding, precision.UpdateNorm)
+	if err == nil && settings.UpdateBits == membership.PackedUpdateBits {
+		err = precision.includePacking(manifest, file, encoding)
+	}
 	return &modelDescription{manifest, manifest.CountParameters(), wire.HashBytes(file), &precision}, err
+}
+
+// includePacking widens the bounds of encoding to those of a packed round, in which a packed tensor has none.
+func (precision *modelPrecision) includePacking(manifest *model.Manifest, file []byte, encoding model.Encoding) error {
+	encoding.IsPacked = true
+	encoding.ScaleLimit = 0
+	bounds, err := manifest.ListErrorBounds(file, encoding, precision.UpdateNorm)
+	for name, packed := range bounds {
+		other := precision.ErrorBounds[name]
+		bounds[name] = model.ErrorBound{
+			Settled: max(packed.Settled, other.Settled), Initial: max(packed.Initial, other.Initial),
+		}
+	}
+	precision.HasPackedTensors = len(bounds) < len(precision.ErrorBounds)
+	precision.ErrorBounds = bounds
+	return err
 }
 
 func (description modelDescription) writeTable(table io.Writer) {
@@ -107,8 +129,12 @@ func (description modelDescription) writeTable(table io.Writer) {
 		fmt.Fprintf(table, "%q\t%s\t%v\t%d\t%s", spec.Name, tensor.DType, tensor.Shape, spec.CountElements(), rule)
 		if precision != nil {
 			// Adding half a percent makes three digits round up.
-			bound := precision.ErrorBounds[cmp.Or(spec.TiedTo, spec.Name)]
-			fmt.Fprintf(table, "\t%.3g\t%.3g", 1.005*bound.Settled, 1.005*bound.Initial)
+			bound, hasBound := precision.ErrorBounds[cmp.Or(spec.TiedTo, spec.Name)]
+			if !hasBound && spec.Rule == model.Averaged {
+				fmt.Fprint(table, "\tpacked\tpacked")
+			} else {
+				fmt.Fprintf(table, "\t%.3g\t%.3g", 1.005*bound.Settled, 1.005*bound.Initial)
+			}
 		}
 		fmt.Fprintln(table)
 	}
@@ -118,5 +144,9 @@ func (description modelDescription) writeTable(table io.Writer) {
 		fmt.Fprintf(table, "The bounds are for %d workstations that change each tensor by an L2 norm of up to %g.\n"+
 			"Under settled adaptive limits, the squared rounding error is up to %.2g%% of an update's squared norm.\n",
 			precision.WorkstationCount, precision.UpdateNorm, 100*precision.RoundingError)
+		if precision.HasPackedTensors {
+			fmt.Fprintln(table, "That holds only in rounds that are not packed. 'fedledger model check' measures the "+
+				"error with update_bits=15.")
+		}
 	}
 }

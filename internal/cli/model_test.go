@@ -16,7 +16,11 @@ import (
 // writeFlatModel writes a model of 4 parameters whose last one is lastValue, without the file's last missingByteCount
 // bytes.
 func writeFlatModel(t *testing.T, lastValue float32, missingByteCount int) string {
-	_, file := model.NewFlatModel(4)
+	return writeSizedModel(t, 4, lastValue, missingByteCount)
+}
+
+func writeSizedModel(t *testing.T, parameterCount int, lastValue float32, missingByteCount int) string {
+	_, file := model.NewFlatModel(parameterCount)
 	binary.LittleEndian.PutUint32(file[len(file)-4:], math.Float32bits(lastValue))
 	path := filepath.Join(t.TempDir(), "model.safetensors")
 	if err := os.WriteFile(path, file[:len(file)-missingByteCount], 0o600); err != nil {
@@ -75,6 +79,39 @@ func TestModelCheckReportsRangeAndNorm(t *testing.T) {
 	tensor := report.Tensors[0]
 	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 1 || tensor.NormLimit != 1 {
 		t.Errorf("report is %+v, expected the difference 0.375 and the limit 1", report)
+	}
+}
+
+// A difference of 1 in one of 4,096 elements spreads to ±1/64. At 2,400 workstations that is 1.44 units, whose
+// rounding has the variance 0.44·0.56, or 12% of their square.
+func TestModelCheckPredictsTheErrorOfPacking(t *testing.T) {
+	arguments := []string{"check", "--set=update_bits=15", writeSizedModel(t, 4096, 0, 0), writeSizedModel(t, 4096, 1, 0)}
+	output, err := runModelCommand(append(arguments, "--json")...)
+	var report updateReport
+	if err != nil || json.Unmarshal([]byte(output), &report) != nil || report.Packing == nil ||
+		report.Packing.SizeRatio != 0.5 || math.Abs(report.Packing.RoundingError-0.119) > 0.002 {
+		t.Errorf("output is %q with error %v, expected half the size and a rounding error of 0.119", output, err)
+	}
+	if output, _ := runModelCommand(arguments...); !strings.Contains(output, "has 1/2400 of that squared error") {
+		t.Errorf("output is %q, expected the error of the mean", output)
+	}
+	_, err = runModelCommand(append(arguments, "--samples=1", "--total-samples=9000")...)
+	if expected := "9000 workstations, expected at most 8000"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}
+
+func TestModelInspectGivesNoBoundForAPackedTensor(t *testing.T) {
+	manifest, file := model.NewFlatModel(4096)
+	description := modelDescription{Manifest: manifest, Precision: &modelPrecision{
+		UpdateNorm: 1, ErrorBounds: map[string]model.ErrorBound{"parameters": {Settled: 1, Initial: 1}},
+	}}
+	err := description.Precision.includePacking(manifest, file, model.Encoding{MemberCount: 4})
+	var output strings.Builder
+	description.writeTable(&output)
+	if err != nil || !strings.Contains(output.String(), "averaged\tpacked") ||
+		!strings.Contains(output.String(), "model check") {
+		t.Errorf("output is %q with error %v, expected a packed tensor and the advice", &output, err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -51,6 +52,9 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		status.Phase, status.Epoch,
 		status.Quorum, len(status.Peers), status.LogSize, status.CheckpointSize)
 	fmt.Fprintf(table, "privacy\t%s\n", cmp.Or(status.PrivacyObstacle, status.Privacy))
+	if status.UpdateBits == membership.PackedUpdateBits || status.PackingObstacle != "" {
+		fmt.Fprintf(table, "updates\t%s\n", cmp.Or(status.PackingObstacle, "packed to 15 bits"))
+	}
 	if status.Conflict != "" {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
 	}

@@ -41,3 +41,22 @@ func TestModelOrQuotaThatLeavesNoPrecisionIsRefused(t *testing.T) {
 	ledger.requireRefused(0, newProposeAction(Change{Kind: SetQuota, Name: "hospital-0", Quota: 301}), cause)
 	ledger.requireAccepted(0, newProposeAction(Change{Kind: SetQuota, Name: "hospital-0", Quota: 200}))
 }
+
+func TestPackingIsRefusedForTooManyWorkstations(t *testing.T) {
+	const cause = "8001 workstations, expected at most 8000 with update_bits=15"
+	newBitsAction := func(text string) Action {
+		return newProposeAction(Change{Kind: SetSettings, Settings: map[string]string{"update_bits": text}})
+	}
+	ledger := newTestLedger(t, 4)
+	for index, quota := range []int{2001, 2000, 2000, 2000} {
+		ledger.members.Hospitals[index].Quota = quota
+	}
+	ledger.requireRefused(0, newBitsAction("15"), cause)
+	ledger.requireRefused(0, newBitsAction("16"), "update_bits is 16, expected 15 or 31")
+	ledger.requireRefused(0, newBitsAction("0"), "the default is 31")
+
+	ledger.members.Hospitals[0].Quota = 2000
+	ledger.requireAccepted(0, newBitsAction("15"))
+	ledger.members.Settings.UpdateBits = 15
+	ledger.requireRefused(0, newProposeAction(Change{Kind: SetQuota, Name: "hospital-0", Quota: 2001}), cause)
+}

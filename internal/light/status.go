@@ -144,6 +144,7 @@ func (light *Node) GetStatus() *protocol.Status {
 	}
 	status.Privacy = string(context.Membership.Settings.GetPrivacy())
 	status.PrivacyObstacle = context.Membership.DescribePrivacyObstacle(status.Hospital)
+	status.UpdateBits, status.PackingObstacle = context.Membership.DescribePacking()
 	if isUp, isKnown := light.history.participations.GetStandbyState(context.Committee); isKnown && light.hasStandby() {
 		status.MemberStandby = &protocol.StandbyHealth{}
 		if isUp {

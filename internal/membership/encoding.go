@@ -46,7 +46,8 @@ func (settings *Settings) GetLegacyNoiseRatio() float64 {
 	return *cmp.Or(settings.NoiseRatio, new(defaultNoiseRatio))
 }
 
-func (settings *Settings) validateEncoding() error {
+// ValidateEncoding is the part of Validate that GetEncoding needs, apart from the metrics.
+func (settings *Settings) ValidateEncoding() error {
 	return errors.Join(
 		checkRange("norm_limit", cmp.Or(settings.NormLimit, 1), model.MinNormLimit, model.MaxNormLimit),
 		checkRange("statistics_limit", settings.getStatisticsLimit(), minStatisticsLimit, maxStatisticsLimit),

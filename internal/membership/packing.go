@@ -29,6 +29,21 @@ func (settings *Settings) GetVectorLength(manifest *model.Manifest) int {
 	return settings.GetUpdateLength(manifest) - settings.GetPacking(manifest).CountPackedCoordinates()/2
 }
 
+// DescribePacking returns the bits of a large tensor's coordinate in a round of study, and why the setting update_bits
+// has no effect, if it has none.
+func (study *Study) DescribePacking() (updateBits int, obstacle string) {
+	switch settings := &study.Settings; {
+	case settings.UpdateBits != PackedUpdateBits:
+		return defaultUpdateBits, ""
+	case !settings.IsPacked():
+		return defaultUpdateBits, "update_bits=15 has no effect while mask_layer_count is 2, so updates have twice " +
+			"the size; allow for that in submit_timeout, or propose mask_layer_count=1"
+	case settings.GetPacking(&study.Manifest).CountPackedCoordinates() == 0:
+		return defaultUpdateBits, "update_bits=15 has no effect, because the model has no large tensor"
+	}
+	return PackedUpdateBits, ""
+}
+
 // CheckPackedMemberCount returns an error if the settings pack updates, and memberCount workstations are too many.
 func (settings *Settings) CheckPackedMemberCount(memberCount int) error {
 	if settings.UpdateBits == PackedUpdateBits && memberCount > model.MaxPackedMemberCount {

@@ -123,7 +123,7 @@ func (settings *Settings) Validate(validatorCount int) error {
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
 		settings.validatePrivacy(),
-		settings.validateEncoding(),
+		settings.ValidateEncoding(),
 		settings.validateMetrics(),
 		settings.validateOptimizer(),
 	)

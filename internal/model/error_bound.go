@@ -37,7 +37,7 @@ type ErrorBound struct {
 
 // ListErrorBounds returns the bound of each averaged tensor that is not tied, by name, for a round from the canonical
 // file global in which no tensor changes by more than the L2 norm updateNorm. It is GetRoundingBound for a roster whose
-// credited members have at least the average weight, and includes stopAtZero.
+// credited members have at least the average weight, and includes stopAtZero. A packed tensor has no bound.
 func (manifest *Manifest) ListErrorBounds(
 	global []byte, encoding Encoding, updateNorm float64,
 ) (map[string]ErrorBound, error) {
@@ -52,7 +52,7 @@ func (manifest *Manifest) ListErrorBounds(
 	digits := manifest.listDigits(budgets)
 	bounds := map[string]ErrorBound{}
 	for index, limit := range manifest.listLimits(tensors, encoding) {
-		if spec := manifest.Tensors[index]; spec.isEncoded() {
+		if spec := manifest.Tensors[index]; spec.isEncoded() && budgets.packing.GetPackedCount(index) == 0 {
 			unitCount := float64(float64(encoding.MemberCount)*digits[index].getLowestUnit()) +
 				digits[index].getMaxOvershoot(encoding.MemberCount)
 			limitShare := unitCount / float64(budgets.scale)

@@ -14,6 +14,10 @@ type TensorReport struct {
 	NormLimit float64 `json:"norm_limit"`
 	// Resolution is the difference that one integer unit represents for this workstation.
 	Resolution float64 `json:"resolution"`
+	// IsPacked marks a tensor with packed coordinates. RoundingError is then the squared error of those over the
+	// tensor's squared norm, after clipping, in one encoding. It is 0 in any other tensor.
+	IsPacked      bool    `json:"packed,omitempty"`
+	RoundingError float64 `json:"rounding_error,omitempty"`
 	// IsUnchanged marks a tensor without a difference. The rule Kept saves its upload.
 	IsUnchanged bool `json:"unchanged"`
 	// EncodeUpdate refuses the update unless NonFiniteCount is 0.
@@ -36,14 +40,16 @@ func (manifest *Manifest) ReportUpdate(
 		clipping = update.describeClipping()
 	}
 	var reports []TensorReport
-	for _, tensor := range update.tensors {
+	for index, tensor := range update.tensors {
 		if !tensor.isEncoded() {
 			continue
 		}
 		report := tensor.reportDifferences()
 		report.Resolution = tensor.limit / update.budgets.getScale(weight) * tensor.digits.getLowestUnit()
+		report.IsPacked = update.budgets.packing.GetPackedCount(index) > 0
 		if err == nil {
 			report.Norm = math.Sqrt(tensor.squaredNorm)
+			report.RoundingError = update.measureRoundingError(index)
 		}
 		reports = append(reports, report)
 	}

@@ -75,10 +75,9 @@ func (tensor *tensorUpdate) computeLevelNorm() float64 {
 	return math.Sqrt(max(tensor.squaredNorm, tensor.maxBlockMeanSquare*float64(tensor.CountElements())))
 }
 
-// roundBlock is roundChunk for a block.
-func (update *update) roundBlock(destination []int32, block chunk, source *prg.WordStream) {
+// roundBlock writes the coordinates of block to integers.
+func (update *update) roundBlock(integers []int32, block chunk, source *prg.WordStream) {
 	tensor := &update.tensors[block.tensorIndex]
-	integers := destination[block.updateOffset:][block.start:block.end]
 	if tensor.maxBlockMeanSquare == 0 {
 		clear(integers)
 		return
@@ -92,9 +91,9 @@ func (update *update) roundBlock(destination []int32, block chunk, source *prg.W
 	factor := update.budgets.getScale(update.weight) * tensor.factor / tensor.limit / fixedPointFactor /
 		math.Sqrt(float64(len(integers)))
 	limit := update.budgets.ComputePackedLimit(update.weight)
-	var products tile
 	for part := range slices.Chunk(integers, tileLength) {
-		convertClamped(products[:], part, factor, float64(limit))
+		var products tile
+		addSums(products[:], part, factor, 0, float64(limit))
 		roundProducts(part, products[:], source.DrawWords(tileLength), 1)
 	}
 }
@@ -104,34 +103,56 @@ func (step tensorStep) applyBlock(block chunk, sums []int32) {
 	buffer := blockPool.Get().(*[maxBlockLength]int32)
 	defer blockPool.Put(buffer)
 	rotated := buffer[:copy(buffer[:], sums)]
-	transformHadamard(rotated)
-	multiplySigns(rotated, getRotationSigns())
-	step.resolution /= math.Sqrt(float64(len(rotated)))
+	step.resolution /= rotateBack(rotated)
+	// The rounding errors of a whole block reach each value, so a change of sign cannot be told from them.
+	step.overshoot = 0
 	step.applyChunk(block, rotated, nil)
 }
 
-func multiplySigns(values, signs []int32) {
-	for index, sign := range signs[:len(values)] {
-		values[index] *= sign
-	}
+// rotateBack replaces the coordinates of a block with their differences, in integer units times the result.
+func rotateBack(values []int32) (factor float64) {
+	transformHadamard(values)
+	multiplySigns(values, getRotationSigns())
+	return math.Sqrt(float64(len(values)))
 }
 
-// convertClamped sets products to values times factor, limited to a magnitude of limit.
-func convertClamped(products []float64, values []int32, factor, limit float64) {
-	for index, value := range values {
-		products[index] = clampValue(float64(value)*factor, -limit, limit)
+// measureRoundingError returns TensorReport.RoundingError.
+func (update *update) measureRoundingError(tensorIndex int) float64 {
+	tensor := &update.tensors[tensorIndex]
+	if tensor.maxBlockMeanSquare == 0 {
+		return 0
+	}
+	unit := tensor.limit / update.budgets.getScale(update.weight) / tensor.factor
+	packing, source := update.budgets.packing, prg.NewWordStream([32]byte{})
+	buffer := make([]int32, maxBlockLength)
+	squaredError := 0.0
+	for _, block := range packing.splitBlocks([]chunk{{tensorIndex, 0, packing.GetPackedCount(tensorIndex), 0}}) {
+		integers := buffer[:block.end-block.start]
+		update.roundBlock(integers, block, source)
+		resolution := unit / rotateBack(integers)
+		tensor.forEachTile(block.start, block.end, func(start int, differences, _ []float64) {
+			addSums(differences, integers[start-block.start:], -resolution, 0, math.MaxFloat64)
+			squaredError += sumFloatSquares(differences)
+		})
+	}
+	return squaredError / tensor.squaredNorm
+}
+
+func multiplySigns(values, signs []int32) {
+	for index := multiplySignsAVX2(values, signs); index < len(values); index++ {
+		values[index] *= signs[index]
 	}
 }
 
 // transformHadamard multiplies values by the Hadamard matrix of their length, which is a power of two. Doing so twice
 // multiplies them by that length.
 func transformHadamard(values []int32) {
-	for distance := 1; distance < len(values); distance *= 2 {
+	for distance := transformHadamardAVX2(values); distance < len(values); distance *= 2 {
 		for start := 0; start < len(values); start += 2 * distance {
-			for index := start; index < start+distance; index++ {
-				left, right := values[index], values[index+distance]
-				values[index] = left + right
-				values[index+distance] = left - right
+			lefts, rights := values[start:][:distance], values[start+distance:][:distance]
+			for index, left := range lefts {
+				lefts[index] = left + rights[index]
+				rights[index] = left - rights[index]
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func (update *update) drawIntegers(destination []int32, random io.Reader) error 
 // roundChunk writes the coordinates of chunk and their low digits to destination.
 func (update *update) roundChunk(destination []int32, chunk chunk, source *prg.WordStream) {
 	if update.budgets.packing.isBlock(chunk) {
-		update.roundBlock(destination, chunk, source)
+		update.roundBlock(destination[chunk.updateOffset:][chunk.start:chunk.end], chunk, source)
 		return
 	}
 	tensor := &update.tensors[chunk.tensorIndex]

@@ -59,6 +59,9 @@ type Status struct {
 	// Privacy is the policy. PrivacyObstacle says why it keeps all workstations of Hospital out of rounds, if it does.
 	Privacy         string `json:"privacy,omitempty"`
 	PrivacyObstacle string `json:"privacy_obstacle,omitempty"`
+	// UpdateBits and PackingObstacle are the results of membership.Study.DescribePacking for Round.
+	UpdateBits      int    `json:"update_bits,omitempty"`
+	PackingObstacle string `json:"packing_obstacle,omitempty"`
 	// ConfirmedEpoch is the latest epoch that the validator knows, also while it catches up. It is 0 if the validator
 	// has halted, or if it has been out of contact and still waits for its peers to prove later ones.
 	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`

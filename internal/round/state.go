@@ -172,14 +172,18 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	if migration.IsLegacyVersion(snapshot.Version) {
 		return state, state.openLegacyRound()
 	}
-	entry = auditlog.FormatEntry(auditlog.RoundOpen{
+	body := auditlog.RoundOpen{
 		Header:         state.newHeader(auditlog.TypeRoundOpen),
 		Epoch:          snapshot.Domain.Epoch,
 		OpeningDigest:  wire.HashBytes(state.OpeningBytes),
 		SnapshotDigest: wire.HashBytes(state.SnapshotBytes),
 		ModelDigest:    snapshot.Model,
 		MaskLayerCount: state.Scheme.MaskLayerCount,
-	})
+	}
+	if updateBits, _ := state.Study.DescribePacking(); updateBits == membership.PackedUpdateBits {
+		body.UpdateBits = updateBits
+	}
+	entry = auditlog.FormatEntry(body)
 	state.Frontier.Append(entry)
 	return state, entry
 }

@@ -38,6 +38,7 @@ type entry struct {
 	ModelDigest                string   `json:"model_digest"`
 	IsModelApplied             bool     `json:"model_applied"`
 	MaskLayerCount             int      `json:"mask_layer_count"`
+	UpdateBits                 int      `json:"update_bits"`
 	ScaleLimit                 float64  `json:"scale_limit"`
 	NormLimit                  float64  `json:"norm_limit,string"`
 	Verdict                    string
@@ -59,6 +60,7 @@ type roundLog struct {
 	// hasGenesisSettings is false once a proposal has changed the settings.
 	hasGenesisSettings bool
 	maskLayerCount     int
+	isPacked           bool
 	isInvestigated     bool
 	// isInterrupted marks a round with an upgrade entry, and isReopened one that opened again after it.
 	isInterrupted, isReopened bool
@@ -142,6 +144,7 @@ func (check *checker) replayLog() *replayedLog {
 		case parsed.Type == "round_open":
 			check.openRound(log, &parsed)
 			log.rounds[len(log.rounds)-1].maskLayerCount = parsed.MaskLayerCount
+			log.rounds[len(log.rounds)-1].isPacked = parsed.UpdateBits == 15
 		case slices.Contains(earlierRoundTypes, parsed.Type):
 			check.replayInvestigationEntry(log, index, &parsed)
 		case check.require(promiseOrder, parsed.Round == len(log.rounds) && parsed.Round > 0,

@@ -141,9 +141,13 @@ func computeOrderingBound(validatorCount int) time.Duration {
 }
 
 // computeBatchTime returns the largest B(h) of docs/protocol.md.
-func (check *checker) computeBatchTime(validatorCount int) time.Duration {
+func (check *checker) computeBatchTime(validatorCount int, isPacked bool) time.Duration {
 	hospitals := check.genesis.Membership.Hospitals
-	shardMbit := 32e-6 * float64(check.scenario.Parameters) / float64((validatorCount-1)/3+1)
+	elementCount := check.scenario.Parameters
+	if isPacked {
+		elementCount -= elementCount / 1024 * 512
+	}
+	shardMbit := 32e-6 * float64(elementCount) / float64((validatorCount-1)/3+1)
 	batchTime := minBatchTime
 	for _, hospital := range hospitals {
 		shardCount := len(hospitals)
@@ -167,7 +171,8 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
-		gracePeriod := time.Duration(settings.GracePeriod) + 3*check.computeBatchTime(len(round.validators))
+		gracePeriod := time.Duration(settings.GracePeriod) +
+			3*check.computeBatchTime(len(round.validators), round.isPacked)
 		if round.maskLayerCount == 2 {
 			gracePeriod += 6400 * (time.Millisecond + time.Duration(check.scenario.Parameters))
 		}

@@ -1,7 +1,9 @@
 package fedavg
 
 import (
+	"iter"
 	"math/rand/v2"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -22,6 +24,8 @@ type EncodedAverage struct {
 	model.TrainingState
 	Optimizer                  model.Optimizer
 	HospitalCount, MemberCount int
+	// UpdateBits is the setting update_bits.
+	UpdateBits int
 	// AppliedCount and RepeatedCount count the rounds so far.
 	AppliedCount, RepeatedCount int
 	// AppliedEncoding is that of the last applied round.
@@ -33,6 +37,7 @@ type EncodedAverage struct {
 // getEncoding returns the encoding of the next round under the default settings.
 func (average *EncodedAverage) getEncoding() model.Encoding {
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
+	settings.UpdateBits = average.UpdateBits
 	encoding := settings.GetEncoding(average.levels, average.MemberCount)
 	encoding.Round = uint64(1 + average.AppliedCount + average.RepeatedCount)
 	return encoding
@@ -40,17 +45,22 @@ func (average *EncodedAverage) getEncoding() model.Encoding {
 
 // ApplyRound sends models in each round until one is applied, and returns their clipping in that one.
 func (average *EncodedAverage) ApplyRound(models []TrainedModel) ([]model.Clipping, error) {
+	return average.ApplySequence(slices.Values(models))
+}
+
+// ApplySequence is ApplyRound for more models than fit in memory. It iterates over them again for each repeated round.
+func (average *EncodedAverage) ApplySequence(sequence iter.Seq[TrainedModel]) ([]model.Clipping, error) {
 	for {
 		encoding := average.getEncoding()
 		random := rand.NewChaCha8([32]byte{byte(encoding.Round)})
 		update := make([]int32, average.Manifest.GetUpdateLength(nil))
 		aggregate := make([]int32, len(update))
-		credited := model.Weight{TotalSampleCount: models[0].Weight.TotalSampleCount}
+		var credited model.Weight
+		var models []TrainedModel
 		var clippings []model.Clipping
-		for _, trained := range models {
-			clipping,
-				err := average.Manifest.EncodeUpdate(update, average.Model, trained.File, encoding, trained.Weight,
-				random)
+		for trained := range sequence {
+			clipping, err := average.Manifest.EncodeUpdate(update, average.Model, trained.File, encoding,
+				trained.Weight, random)
 			if err != nil {
 				return nil, err
 			}
@@ -58,6 +68,8 @@ func (average *EncodedAverage) ApplyRound(models []TrainedModel) ([]model.Clippi
 				aggregate[index] += value
 			}
 			credited.SampleCount += trained.Weight.SampleCount
+			credited.TotalSampleCount = trained.Weight.TotalSampleCount
+			models = append(models, TrainedModel{Hospital: trained.Hospital, Weight: trained.Weight})
 			clippings = append(clippings, clipping)
 		}
 		var isRepeated bool

@@ -22,10 +22,13 @@ func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.
 	commitment := &delivery.Manifest.Commitment
 	committee := history.getCommittee(history.rounds[delivery.Round-1].opening.Epoch)
 	subject := delivery.Manifest.ComputeDigest(committee.GetDomain(delivery.Round))
-	if history.batchSums[subject] != nil || history.batchSums[commitment.Parent] == nil {
+	sum := slices.Clone(history.batchSums[commitment.Parent])
+	if !commitment.HasParent() {
+		sum = make([]uint32, history.rounds[delivery.Round-1].countElements())
+	}
+	if history.batchSums[subject] != nil || sum == nil {
 		return subject, committee
 	}
-	sum := slices.Clone(history.batchSums[commitment.Parent])
 	for _, member := range commitment.Members {
 		masked := history.updates[member.UpdateDigest].masked
 		if masked == nil {

@@ -25,7 +25,7 @@ type history struct {
 	milestone milestone
 	// updates holds the plaintext of each masked update, by its digest.
 	updates map[wire.Digest]plainUpdate
-	// batchSums and batchShards hold the true content of each batch. The zero digest is the parent of all chains.
+	// batchSums and batchShards hold the true content of each batch.
 	batchSums   map[wire.Digest][]uint32
 	batchShards map[wire.Digest][][]uint32
 	// artifacts holds the expected content of each model and aggregate.
@@ -70,7 +70,7 @@ func newHistory(world *world) history {
 		world:       world,
 		committees:  []*identity.Committee{world.genesis.GetCommittee()},
 		updates:     map[wire.Digest]plainUpdate{},
-		batchSums:   map[wire.Digest][]uint32{{}: make([]uint32, world.getUpdateLength())},
+		batchSums:   map[wire.Digest][]uint32{},
 		batchShards: map[wire.Digest][][]uint32{},
 		artifacts:   map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
 	}
@@ -171,6 +171,7 @@ func (history *history) checkContribution(contribution *auditlog.Contribution) {
 	for index, value := range update.values {
 		round.sum[index] += value
 	}
+	round.carryDigits()
 }
 
 // checkResult requires the plaintext sum of the credited updates, or an abort that has exposed no share.

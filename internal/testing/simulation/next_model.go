@@ -12,6 +12,7 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
 	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
 	encoding := world.schedule.Settings.GetEncoding(nil, round.roster.WorkstationCount)
+	encoding.IsPacked = round.isPacked()
 	encoding.ScaleLimit = round.roster.ScaleLimit
 	manifest := &world.genesis.Membership.Manifest
 	var budget uint64

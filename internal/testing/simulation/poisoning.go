@@ -16,6 +16,8 @@ type poisoning struct {
 	source *workstation
 	// falseLayers lists the mask layers whose commitments hide the excess. It is nil if the proof is invalid.
 	falseLayers []int
+	// isUniform marks uniform garbage in all packed elements.
+	isUniform bool
 }
 
 func (workstation *workstation) isMalicious() bool { return workstation.home.hospital.IsMalicious }
@@ -28,6 +30,10 @@ func (current *participation) addGarbage(world *world, buffer []int32) {
 		return
 	}
 	round.poisoning = &poisoning{source: current.workstation}
+	if round.isPacked() {
+		current.overflowDigits(world, buffer)
+		return
+	}
 	current.plaintext[0] += garbageValue
 	if round.opening.MaskLayerCount > 1 {
 		// The choices take turns, so that a few seeds cover them all whatever the product's timing.
@@ -56,6 +62,7 @@ func (current *participation) corruptProof(world *world, request *protocol.Reque
 func (history *history) checkPoisoning() {
 	world := history.world
 	round := history.getCurrentRound()
+	history.checkPacking(round)
 	plan := round.poisoning
 	if round.result.IsSkipped() {
 		world.count("rounds skipped")

@@ -43,6 +43,9 @@ func (notices *noticeList) addCurrentRound(observed *observation) {
 		return
 	}
 	status := observed.Status
+	if status.PackingObstacle != "" {
+		notices.addNotice(severityInfo, "Updates not packed", "%s.", status.PackingObstacle)
+	}
 	settings := &observed.Membership.Settings
 	round := status.Rounds[len(status.Rounds)-1]
 	switch age := status.Time.Sub(round.OpenedAt); {

@@ -42,7 +42,8 @@
 //   - replay: Also resends its update, and its last six signed requests, to two validators, unchanged and with the
 //     current round number. Credited: once.
 //   - double_submit: Also submits through the next hospital's gateway, at the same time. Credited: once.
-//   - garbage_update: Submits 30-bit values. With two mask layers, by its hospital's index modulo 4, it hides them in
+//   - garbage_update: Submits 30-bit values, and is refused with update_bits=15.
+//     With two mask layers, by its hospital's index modulo 4, it hides them in
 //     both commitments (0) or a random one (2), or sends an invalid proof (1, 3). Credited: once; never with an
 //     invalid proof, or after the round of its verdict.
 //

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"strings"
 	"testing"
 
 	"tavora.example/fedledger/internal/membership"
@@ -33,5 +34,27 @@ func TestSmallestBudgetCarriesTheLeastValueBits(t *testing.T) {
 	// Values from -2 to 1 have the mean square 1.5.
 	if meanSquare := budget * budget / model.MaxParameterCount; meanSquare < 2 {
 		t.Errorf("the budget allows the mean square %g, expected at least 2", meanSquare)
+	}
+}
+
+func TestPackedValuesFitTheirRange(t *testing.T) {
+	const parameterCount = 1 << 16
+	for memberCount, expected := range map[int]int{4: 8, 500: 5, 2400: 3, maxPackedWorkstationCount: 2} {
+		parsed := Scenario{
+			Hospitals: []int{memberCount, 0, 0, 0}, ParameterCount: parameterCount,
+			Settings: []byte(`{"update_bits": 15}`),
+		}
+		update := make([]int32, parameterCount)
+		parsed.FillUpdate(update, 1, 1, 0)
+		budgets := model.NewFlatManifest(parameterCount).NewBudgets(
+			model.Encoding{MemberCount: memberCount, IsPacked: true})
+		err := budgets.CheckEncoded(update, model.Weight{SampleCount: 1, TotalSampleCount: uint64(memberCount)})
+		if bitCount := parsed.GetValueBits(); bitCount != expected || err != nil {
+			t.Errorf("%d workstations: %d bits with error %v, expected %d", memberCount, bitCount, err, expected)
+		}
+		parsed.WorkstationFaults = []WorkstationFault{{Kind: GarbageUpdate}}
+		if err := parsed.Validate(); err == nil || !strings.Contains(err.Error(), "garbage_update, which needs 31") {
+			t.Errorf("garbage gives the error %v, expected a refusal", err)
+		}
 	}
 }
