@@ -73,7 +73,7 @@ func TestPartialAndOversizedCheckpointsAreRefusedByTheirHeaders(t *testing.T) {
 	directory := writeCheckpoint(t, map[string]string{
 		"a": shard, "b": encodeNamedVectors(t, nil, "b"), "ab": encodeNamedVectors(t, nil, "a", "b"),
 		"c": encodeNamedVectors(t, nil, "c"), "b.bin": "PK\x03\x04" + shard, "short": encodeHeaderOnly(t, "b", 1),
-		"large": encodeHeaderOnly(t, "a", 600_000_000), "half": encodeHeaderOnly(t, "b", 200_000_000),
+		"large": encodeHeaderOnly(t, "a", 600_000_000), "half": encodeHeaderOnly(t, "b", 400_000_000),
 		"model-00002-of-00010.safetensors": shard, "model.fp16-00001-of-00002.safetensors": shard,
 		"model-rank-0-part-0.safetensors": shard, "shard-00001-model-00001-of-00001.safetensors": shard,
 		"model.index.json": index("a", "b"), "absent.json": index("a", "absent"), "outside.json": index("a", "../b"),
@@ -88,7 +88,7 @@ func TestPartialAndOversizedCheckpointsAreRefusedByTheirHeaders(t *testing.T) {
 		"shard-00001-model-00001-of-00001.safetensors": "that of one shard",
 		".":            "it is a directory",
 		"large":        "600000000 parameters, expected at most",
-		"large.json":   "200000001 parameters, expected at most",
+		"large.json":   "400000001 parameters, expected at most",
 		"absent.json":  `shard "absent"`,
 		"outside.json": "outside the directory",
 		"twice.json":   `tensor "a" is in several shards`,

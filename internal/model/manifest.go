@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// MaxParameterCount limits the elements of the canonical file, kept ones included, and thereby its size.
-	MaxParameterCount = 200_000_000
+	// MaxParameterCount limits the elements of the canonical file, kept ones included, and MaxDataSize their bytes.
+	// An update and a model then each fit one frame of 2 GiB.
+	MaxParameterCount, MaxDataSize = 400_000_000, 2_000_000_000
 	// MaxManifestSize limits the wire encoding of a manifest, in bytes, because the ledger orders it.
 	MaxManifestSize = 1 << 20
 
@@ -82,7 +83,7 @@ func (manifest *Manifest) Validate() error {
 			return fmt.Errorf("tensor %q: %w", spec.Name, err)
 		}
 	}
-	if err := manifest.checkElementCount(); err != nil {
+	if err := manifest.checkSize(); err != nil {
 		return err
 	}
 	if manifest.CountParameters() == 0 {

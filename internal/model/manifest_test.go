@@ -31,7 +31,7 @@ func TestValidateNamesCause(t *testing.T) {
 		"negative":               func(first, _ *TensorSpec) { first.Shape = []int{-2, -2} },
 		"overflows":              func(first, _ *TensorSpec) { first.Shape = []int{1 << 32, 1 << 32} },
 		"33 dimensions":          func(first, _ *TensorSpec) { first.Shape = make([]int, 33) },
-		"200000001 parameters":   func(first, _ *TensorSpec) { first.Shape = []int{MaxParameterCount} },
+		"400000001 parameters":   func(first, _ *TensorSpec) { first.Shape = []int{MaxParameterCount} },
 		"at most 1048576":        func(first, _ *TensorSpec) { first.Name = strings.Repeat("a", MaxManifestSize) },
 		"no averaged coordinate": func(first, second *TensorSpec) { first.Shape, second.Shape = []int{0}, []int{0} },
 		`tied_to="c"`:            func(first, _ *TensorSpec) { first.TiedTo = "c" },

@@ -12,16 +12,21 @@ func (manifest *Manifest) isStored(spec TensorSpec) bool {
 	return spec.TiedTo == "" || !manifest.OmitsTiedTensors
 }
 
-// checkElementCount applies MaxParameterCount to the canonical file.
-func (manifest *Manifest) checkElementCount() error {
-	elementCount := 0
+// checkSize applies MaxParameterCount and MaxDataSize to the canonical file.
+func (manifest *Manifest) checkSize() error {
+	var elementCount, sizeBytes int
 	for _, spec := range manifest.Tensors {
 		if manifest.isStored(spec) {
 			elementCount += spec.CountElements()
+			sizeBytes += spec.CountElements() * spec.DType.GetSize()
 		}
 	}
 	if elementCount > MaxParameterCount {
 		return fmt.Errorf("model has %d parameters, expected at most %d", elementCount, MaxParameterCount)
+	}
+	if sizeBytes > MaxDataSize {
+		return fmt.Errorf("model has %d bytes of tensors, expected at most %d; use dtypes of at most 4 bytes",
+			sizeBytes, MaxDataSize)
 	}
 	return nil
 }
@@ -32,7 +37,7 @@ func CheckModelSize(header *safetensors.File) error {
 	if err != nil {
 		return err
 	}
-	return (&Manifest{Tensors: specs, OmitsTiedTensors: true}).checkElementCount()
+	return (&Manifest{Tensors: specs, OmitsTiedTensors: true}).checkSize()
 }
 
 // selectTieStorage omits the tied tensors from the canonical file, unless file is a canonical one with every tensor,
@@ -42,7 +47,7 @@ func (manifest *Manifest) selectTieStorage(file []byte) {
 	if err == nil {
 		_, err = manifest.splitCanonical(layout, file)
 	}
-	if err == nil && manifest.checkElementCount() == nil {
+	if err == nil && manifest.checkSize() == nil {
 		return
 	}
 	for _, spec := range manifest.Tensors {
@@ -51,10 +56,10 @@ func (manifest *Manifest) selectTieStorage(file []byte) {
 }
 
 // ExpandTies returns the canonical file with a copy of each tied tensor, for trainers that do not read TiedKey. It
-// returns file itself if that has every tensor, or if the copies would exceed MaxParameterCount.
+// returns file itself if that has every tensor, or if the copies would exceed the limits on its size.
 func (manifest *Manifest) ExpandTies(file []byte) ([]byte, error) {
 	expanded := &Manifest{Tensors: manifest.Tensors}
-	if isTooLarge := expanded.checkElementCount() != nil; isTooLarge || !manifest.OmitsTiedTensors {
+	if isTooLarge := expanded.checkSize() != nil; isTooLarge || !manifest.OmitsTiedTensors {
 		return file, nil
 	}
 	sources, err := manifest.splitCanonical(requireValue(manifest.newLayout()), file)
@@ -83,7 +88,7 @@ func ExportFile(file []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	isTooLarge := (&Manifest{Tensors: specs}).checkElementCount() != nil
+	isTooLarge := (&Manifest{Tensors: specs}).checkSize() != nil
 	if isTooLarge || len(specs) == len(parsed.Tensors) {
 		return file, nil
 	}

@@ -40,14 +40,22 @@ func TestCanonicalFileOfEitherFormKeepsItsDigest(t *testing.T) {
 	}
 }
 
+func TestSizeLimitAppliesToTheBytesOfWideDTypes(t *testing.T) {
+	manifest := NewFlatManifest(303e6)
+	if err := manifest.Validate(); err != nil {
+		t.Error(err)
+	}
+	manifest.Tensors[0].DType = safetensors.F64
+	checkError(t, manifest.Validate(), "2424000000 bytes of tensors, expected at most 2000000000")
+}
+
 func TestSizeLimitCountsTiedValuesOnce(t *testing.T) {
 	source := TensorSpec{Name: "source", DType: safetensors.F16, Shape: []int{MaxParameterCount}, Rule: Averaged}
 	alias := source
 	alias.Name = "alias"
 	alias.TiedTo = source.Name
 	manifest := &Manifest{Tensors: []TensorSpec{source, alias}}
-	// Blocks of protocols 1 to 4 must still refuse this manifest.
-	checkError(t, manifest.Validate(), "400000000 parameters")
+	checkError(t, manifest.Validate(), "800000000 parameters")
 	manifest.OmitsTiedTensors = true
 	if err := manifest.Validate(); err != nil || manifest.GetFileSize() > 2*MaxParameterCount+1024 {
 		t.Errorf("error=%v, file size %d, expected the source's data only", err, manifest.GetFileSize())

@@ -25,6 +25,12 @@ from local_consortium import run_consortium
 TENSOR_COUNT = 100
 ROW_FORMAT = "{:>9}  {:>11}  {:>6}  {:>8}  {:>10}  {:>12}  {:>12}  {:>13}  {:>14}"
 POLL_SECONDS = 0.005
+# The first limits follow the values. A larger step would repeat a round, in which no trainer would read the gate.
+VALUE_DEVIATION, STEP_DEVIATION = 0.05, 1e-4
+
+
+def draw_tensor(element_count: int, deviation: float) -> fedledger.Array:
+    return deviation * np.random.default_rng().standard_normal(element_count, np.float32)
 
 
 class Trainer:
@@ -34,8 +40,9 @@ class Trainer:
         self.gate = Path(gate) if os.environ["FEDLEDGER_PARTITION_INDEX"] == "0" else None
 
     def train_arrays(self, arrays: list[fedledger.Array]) -> list[fedledger.Array]:
+        step = draw_tensor(arrays[0].size, STEP_DEVIATION)
         for array in arrays:
-            array += 0.01
+            array += step
         if self.gate:
             self.gate.read_text()
         return arrays
@@ -86,14 +93,15 @@ def wait_for_receipts(directories: list[Path], round_number: int, timeout_second
 
 def measure_model(interface: str, parameter_count: int, arguments: argparse.Namespace, work_directory: Path) -> None:
     model_path = work_directory / "model.safetensors"
-    tensors = [np.zeros(parameter_count // TENSOR_COUNT, arguments.dtype) for _ in range(TENSOR_COUNT)]
-    fedledger.save_model(tensors, model_path)
+    values = draw_tensor(parameter_count // TENSOR_COUNT, VALUE_DEVIATION)
+    fedledger.save_model([values.astype(arguments.dtype) for _ in range(TENSOR_COUNT)], model_path)
     gate = work_directory / "gate"
     os.mkfifo(gate)
     command = [sys.executable, __file__, "--interface", interface, "--trainer-gate", str(gate)]
     is_command = interface == "command"
     # Round 1 only teaches the agents their sample counts, and the last round keeps them alive for the readings.
-    flags = ["--rounds", str(arguments.rounds + 2), *(["--", *command] if is_command else [])]
+    flags = ["--rounds", str(arguments.rounds + 2), *(f"--set={setting}" for setting in arguments.set)]
+    flags += ["--", *command] if is_command else []
     with ExitStack() as cleanup, run_consortium(model_path, *flags) as directories:
         trainers = []
         for index, directory in enumerate([] if is_command else directories):
@@ -133,6 +141,7 @@ def main() -> None:
     parser.add_argument("--parameters", type=int, nargs="+", default=[5_000_000, 25_000_000, 100_000_000])
     parser.add_argument("--interface", choices=["socket", "command", "flower"], nargs="+", default=["socket"])
     parser.add_argument("--dtype", choices=["float16", "float32", "float64"], default="float32")
+    parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="settings of the ledger")
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--timeout", type=float, default=600, help="the longest wait for a receipt, in seconds")
     parser.add_argument("--trainer-gate", help=argparse.SUPPRESS)

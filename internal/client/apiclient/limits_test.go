@@ -27,10 +27,13 @@ func TestOversizedResponseIsRefusedBeforeItIsDecoded(t *testing.T) {
 func TestLargestModelFitsAResponse(t *testing.T) {
 	manifest, _ := model.NewFlatModel(1)
 	manifest.Tensors[0].DType = safetensors.F64
-	manifest.Tensors[0].Shape = []int{model.MaxParameterCount}
+	manifest.Tensors[0].Shape = []int{model.MaxDataSize / 8}
 	err := manifest.Validate()
 	if sizeBytes := manifest.GetFileSize(); err != nil || sizeBytes > transport.DefaultMaxResponseBodyBytes {
 		t.Errorf("the model has %d bytes and error %v, expected at most %d",
 			sizeBytes, err, transport.DefaultMaxResponseBodyBytes)
+	}
+	if sizeBytes := 4 * model.MaxUpdateLength; sizeBytes > transport.DefaultMaxResponseBodyBytes {
+		t.Errorf("an aggregate has %d bytes, expected at most %d", sizeBytes, transport.DefaultMaxResponseBodyBytes)
 	}
 }

@@ -33,7 +33,8 @@ _HALF_FORMATS = {"F16": (11, -24), "BF16": (8, -133)}
 _ROUNDING_CHUNK_LENGTH = 2**16
 # With a Python integer, NumPy 1 would promote a scalar to int64.
 _BF16_SHIFT = np.uint32(16)
-_MAX_ELEMENT_COUNT = 200_000_000
+_MAX_ELEMENT_COUNT = 400_000_000
+_MAX_DATA_SIZE_BYTES = 2_000_000_000
 _DTYPES_BY_NAME = {name: dtype for dtype, name in TORCH_DTYPES.items()}
 
 
@@ -52,7 +53,9 @@ def save_model(tensors: Tensors, path: str | os.PathLike[str]) -> None:
         if source != name and array.size > 0:
             ties[name] = source
     # Strict loaders need every name, so only a model that exceeds the limit with its copies omits them.
-    if sum(tensor.array.size for tensor in stored.values()) > _MAX_ELEMENT_COUNT:
+    arrays = [tensor.array for tensor in stored.values()]
+    element_count = sum(array.size for array in arrays)
+    if element_count > _MAX_ELEMENT_COUNT or sum(array.nbytes for array in arrays) > _MAX_DATA_SIZE_BYTES:
         stored = {name: tensor._replace(tied_to=ties.get(name)) for name, tensor in stored.items()}
     with Path(path).open("wb") as file:
         file.writelines(encode_file(stored, {ORDER_KEY: json.dumps(list(stored)), TIED_KEY: json.dumps(ties)}))

@@ -27,12 +27,13 @@ func TestValueBitsAreTheMostThatFitTheBudget(t *testing.T) {
 }
 
 func TestSmallestBudgetCarriesTheLeastValueBits(t *testing.T) {
-	const memberCount = membership.MaxTotalQuota
-	study := membership.NewStudy(model.NewFlatManifest(model.MaxParameterCount))
+	// The runner refuses a larger model with this roster, as founding does.
+	const memberCount, parameterCount = membership.MaxTotalQuota, 200_000_000
+	study := membership.NewStudy(model.NewFlatManifest(parameterCount))
 	budgets := study.Manifest.NewBudgets(study.GetTwoLayerEncoding(memberCount, memberCount))
 	budget := float64(budgets.ComputeBudget(model.Weight{SampleCount: 1, TotalSampleCount: memberCount}))
 	// Values from -2 to 1 have the mean square 1.5.
-	if meanSquare := budget * budget / model.MaxParameterCount; meanSquare < 2 {
+	if meanSquare := budget * budget / parameterCount; meanSquare < 2 {
 		t.Errorf("the budget allows the mean square %g, expected at least 2", meanSquare)
 	}
 }
