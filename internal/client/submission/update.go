@@ -10,6 +10,7 @@ import (
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/layerproof"
@@ -17,8 +18,13 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// chunkLength elements (256 KiB) stay in the L2 cache from masking through hashing to encryption for the socket.
-const chunkLength = 16 * prg.TileLength
+const (
+	// chunkLength elements (256 KiB) stay in the L2 cache from masking through hashing to encryption for the socket.
+	chunkLength = 16 * prg.TileLength
+	// One core masks for 60 neighbors at 2 Gbit/s. So a large update has up to maxParallelChunkCount chunks masked at
+	// once, in at least minStepCount steps, which overlap with the upload.
+	maxParallelChunkCount, minStepCount = 32, 64
+)
 
 // Update is a masked update. It masks and hashes each chunk when that is first read, and keeps the result for
 // countersigning and for other gateways. No method exposes an element that is not yet masked.
@@ -75,12 +81,17 @@ func newUpdate(participation *Participation, encoded []int32) (*Update, error) {
 func (update *Update) maskUpTo(end int) {
 	update.mutex.Lock()
 	defer update.mutex.Unlock()
+	stepLength := chunkLength * min(maxParallelChunkCount, max(1, len(update.vector)/chunkLength/minStepCount))
 	for update.maskedLength < end {
-		chunk := update.vector[update.maskedLength:min(update.maskedLength+chunkLength, len(update.vector))]
-		field.ReduceSigned(chunk, field.AsVector[int32](field.AsBytes(chunk)))
-		update.addMasks(chunk, update.maskedLength)
-		_, _ = update.hasher.Write(field.AsBytes(chunk))
-		if update.maskedLength += len(chunk); update.maskedLength == len(update.vector) {
+		part := update.vector[update.maskedLength:min(update.maskedLength+stepLength, len(update.vector))]
+		parallel.ForEachRange(len(part), chunkLength, func(chunkStart, chunkEnd int) {
+			chunk := part[chunkStart:chunkEnd]
+			field.ReduceSigned(chunk, field.AsVector[int32](field.AsBytes(chunk)))
+			update.addMasks(chunk, update.maskedLength+chunkStart)
+		})
+		_, _ = update.hasher.Write(field.AsBytes(part))
+		update.maskedLength += len(part)
+		if update.maskedLength == len(update.vector) {
 			update.digest = update.hasher.GetDigest()
 			update.addMasks = nil
 		}

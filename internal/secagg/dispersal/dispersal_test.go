@@ -140,6 +140,14 @@ func TestCoefficientsAreIndependent(t *testing.T) {
 	}
 }
 
+func TestParallelRangesAddUpToOneProjection(t *testing.T) {
+	layout := NewLayout(4*projectionRangeLength+3, 4)
+	vector := generateVector(1, layout.ParameterCount)
+	expected := layout.projectColumns(newChallengeCoefficients(wire.Digest{}), layout.splitRows(vector), 0,
+		layout.GetShardLength())
+	requireEqualVectors(t, "fingerprint", layout.FingerprintVector(wire.Digest{}, vector), expected)
+}
+
 func TestNonzeroPadding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := NewLayout(rapid.SampledFrom([]int{1, 19, 21, 1001}).Draw(t, "parameterCount"), 60)

@@ -4,13 +4,18 @@ import (
 	"slices"
 	"sync"
 
+	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// projectionTileLength is the number of columns whose coefficients are expanded at once.
-const projectionTileLength = prg.TileLength
+const (
+	// projectionTileLength is the number of columns whose coefficients are expanded at once.
+	projectionTileLength = prg.TileLength
+	// projectionRangeLength is the number of columns in one parallel task. The shards of a small model are one task.
+	projectionRangeLength = 128 * projectionTileLength
+)
 
 // coefficientPool holds the buffers of projectRows, which runs once for each workstation and each received shard.
 var coefficientPool = sync.Pool{New: func() any { return new([]uint32) }}
@@ -27,12 +32,25 @@ func newChallengeCoefficients(challenge wire.Digest) *prg.MaskSet {
 // projectRows returns, row after row, the dot products of each row with the t vectors of coefficients.
 // A short row counts as padded with zeros. For each tile of columns, the stream holds the t vectors in sequence.
 func (layout Layout) projectRows(coefficients *prg.MaskSet, rows ...[]uint32) []uint32 {
-	projectionCount, shardLength := layout.getProjectionCount(), layout.GetShardLength()
+	products := make([]uint32, len(rows)*layout.getProjectionCount())
+	var mutex sync.Mutex
+	parallel.ForEachRange(layout.GetShardLength(), projectionRangeLength, func(start, end int) {
+		rangeProducts := layout.projectColumns(coefficients, rows, start, end)
+		mutex.Lock()
+		defer mutex.Unlock()
+		field.AddVector(products, rangeProducts)
+	})
+	return products
+}
+
+// projectColumns is projectRows for the columns from first, which starts a tile, up to end.
+func (layout Layout) projectColumns(coefficients *prg.MaskSet, rows [][]uint32, first, end int) []uint32 {
+	projectionCount := layout.getProjectionCount()
 	products := make([]uint32, len(rows)*projectionCount)
 	buffer := coefficientPool.Get().(*[]uint32)
 	defer coefficientPool.Put(buffer)
-	for start := 0; start < shardLength; start += projectionTileLength {
-		tileLength := min(projectionTileLength, shardLength-start)
+	for start := first; start < end; start += projectionTileLength {
+		tileLength := min(projectionTileLength, end-start)
 		*buffer = append((*buffer)[:0], make([]uint32, projectionCount*tileLength)...)
 		coefficients.AddTo(*buffer, start*projectionCount)
 		for rowIndex, row := range rows {
@@ -47,7 +65,7 @@ func (layout Layout) projectRows(coefficients *prg.MaskSet, rows ...[]uint32) []
 	return products
 }
 
-// FingerprintVector returns the fingerprint of vector under challenge: t elements for each row. It uses one core.
+// FingerprintVector returns the fingerprint of vector under challenge: t elements for each row.
 func (layout Layout) FingerprintVector(challenge wire.Digest, vector []uint32) []uint32 {
 	return layout.projectRows(newChallengeCoefficients(challenge), layout.splitRows(vector)...)
 }

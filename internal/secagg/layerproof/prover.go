@@ -60,7 +60,8 @@ func NewProver(member *Member, secrets *escrow.Secrets, update []int32, storage 
 	return prover, nil
 }
 
-// AddTo masks the next chunk of the update, which starts at offset, as prg.MaskSet.AddTo does.
+// AddTo masks a chunk of the update, which starts at offset, as prg.MaskSet.AddTo does. Calls for distinct
+// chunks may be concurrent.
 func (prover *Prover) AddTo(chunk []uint32, offset int) {
 	for layer, masks := range prover.masks {
 		layerChunk := prover.layers[layer][offset:][:len(chunk)]
