@@ -71,7 +71,9 @@ func FuzzHandleMessage(f *testing.F) {
 		wire.NewMessage(wire.KindShardProbe, protocol.DeliveryProbe{Round: 1, Subject: batch}),
 		wire.NewMessage(wire.KindShardRequest, protocol.ShardReference{Round: 1, Batch: batch}),
 		wire.NewMessage(wire.KindShardResponse, protocol.ShardReference{Round: 1, Batch: batch}),
-		wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: 1}),
+		wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{
+			Round: 1, Stripes: protocol.StripeRange{End: 1},
+		}),
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}),
 		wire.NewMessage(wire.KindSnapshot, catchup.SnapshotHeader{}),
 		wire.NewMessage(wire.KindEntriesRequest, catchup.EntriesRequest{Start: 1, TreeSize: 1 << 62}),

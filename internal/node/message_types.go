@@ -23,6 +23,7 @@ func listMessageTypes() wire.MessageTypes {
 	// group and batch hold 1,024 members, with the most validators and two mask layers.
 	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
 	batch := wire.Limits{MaxBytes: 13 << 20, MaxItemCount: 12 << 10}
+	digests := wire.Limits{MaxBytes: scalar.MaxBytes, MaxItemCount: scalar.MaxItemCount + protocol.MaxStripeCount}
 	excerpt := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}
 	// epochs holds the proofs of all epochs.
 	epochs := wire.Limits{MaxBytes: 32 << 20, MaxItemCount: 64 << 10}
@@ -38,8 +39,8 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindCheckInDelivery:     {Decode: wire.DecodeAs[protocol.CheckInDelivery], Limits: group},
 		wire.KindCheckInProbe:        {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
 		wire.KindShardProbe:          {Decode: wire.DecodeAs[protocol.DeliveryProbe], Limits: scalar},
-		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: scalar},
 		wire.KindFragmentReport:      {Decode: wire.DecodeAs[protocol.FragmentReport], Limits: scalar},
+		wire.KindShardSumDigest:      {Decode: wire.DecodeAs[protocol.ShardSumDigest], Limits: digests},
 		wire.KindEvents:              {Decode: wire.DecodeAs[round.EventReport], Limits: events},
 		wire.KindDecline:             {Decode: wire.DecodeAs[wire.Kind], Limits: scalar},
 		wire.KindStripeDigest:        {Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar},

@@ -67,18 +67,18 @@ func (manager *roleManager) routeValidatorMessage(
 			roles.gateway.HandleShardResponse(from, response, message.Body)
 		}
 	case wire.KindShardSumRequest:
-		if wire.GetHeader[protocol.ShardSumReference](message).Round == manager.state.Domain.Round {
-			roles.aggregator.SendShardSum(from)
+		if request := wire.GetHeader[protocol.ShardSumReference](message); request.Round == manager.state.Domain.Round {
+			roles.aggregator.SendShardSum(from, request.Stripes)
 		}
 	case wire.KindShardSumDigest:
 		announced := wire.GetHeader[protocol.ShardSumDigest](message)
 		if target, sender := manager.findAggregator(key, announced.Round); target != nil {
-			target.HandleShardSumDigest(sender, announced)
+			return target.HandleShardSumDigest(sender, announced)
 		}
 	case wire.KindShardSum:
 		reference := wire.GetHeader[protocol.ShardSumReference](message)
 		if target, sender := manager.findAggregator(key, reference.Round); target != nil {
-			return target.HandleShardSum(sender, reference.BatchCount, message.Body)
+			return target.HandleShardSum(sender, reference, message.Body)
 		}
 	case wire.KindStripeRequest:
 		request := wire.GetHeader[protocol.StripeReference](message)

@@ -167,22 +167,40 @@ type ShardReference struct {
 	Proof merkle.Proof `cbor:",omitempty"`
 }
 
-// ShardSumReference is the header of wire.KindShardSumRequest and of wire.KindShardSum, whose body is the sum of
-// the sender's shards of the heads after the round's first BatchCount batches. A request is for the last sum.
+// MaxStripeCount weighs the announcements of stripes against the duplicated work at the end, which is one or two
+// stripes. With the most validators, a stripe is still smaller than a shard.
+const MaxStripeCount = 64
+
+// CountStripes returns into how many ranges of columns the validators divide a sum of vectorLength elements.
+func CountStripes(vectorLength int) int {
+	const minStripeLength = 4096
+	return min(MaxStripeCount, (vectorLength+minStripeLength-1)/minStripeLength)
+}
+
+// StripeRange is the stripes [First, End). A position beyond the last stripe continues at the first.
+type StripeRange struct {
+	_          struct{} `cbor:",toarray"`
+	First, End int
+}
+
+// ShardSumReference is the header of wire.KindShardSumRequest and of wire.KindShardSum, whose body is the columns of
+// Stripes in the sum of the sender's shards of the heads after the round's first BatchCount batches. A request is for
+// the last sum.
 type ShardSumReference struct {
 	Round      uint64
 	BatchCount int `cbor:",omitempty"`
+	Stripes    StripeRange
 }
 
-// ShardSumDigest is the header of wire.KindShardSumDigest. It states the digest of the sender's shard sum.
+// ShardSumDigest is the header of wire.KindShardSumDigest. It states the digest of each stripe of the sender's sum.
 type ShardSumDigest struct {
 	Round      uint64
 	BatchCount int
-	Digest     wire.Digest
+	Digests    []wire.Digest
 }
 
-// StripeReference is the header of wire.KindStripeDigest, which states that the sender has itself unmasked that range
-// of the aggregate. In wire.KindStripeRequest and wire.KindStripe, whose body is the packed range, Digest is zero.
+// StripeReference is the header of wire.KindStripeDigest, which states that the sender has itself unmasked that
+// stripe. In wire.KindStripeRequest and wire.KindStripe, whose body is the packed stripe, Digest is zero.
 type StripeReference struct {
 	_      struct{} `cbor:",toarray"`
 	Round  uint64

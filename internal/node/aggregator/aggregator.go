@@ -1,8 +1,8 @@
 // Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
 //
-// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go), the masked
-// sum decoded from the shard sums (decode.go, sum_digests.go), and the masks (unmask.go). Validators divide their
-// expansion (stripes.go) and exchange the unmasked parts (stripe_exchange.go).
+// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go, sum_digests.go), the masked
+// sum decoded from the shard sums (blocks.go, decode.go), and the masks (unmask.go, expansion.go). Validators divide
+// the columns of the code into stripes (stripes.go, quota.go), and exchange the unmasked ones (stripe_exchange.go).
 package aggregator
 
 import (
@@ -14,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/deadline"
 	"tavora.example/fedledger/internal/protocol"
@@ -56,8 +57,25 @@ type Aggregator struct {
 	jobCount   int
 	progressAt time.Time
 
-	ownSum   shardSummer
-	decoding sumCollector
+	shardLength int
+	stripes     []*stripe
+	// packing is nil until its first use.
+	packing *model.Packing
+	quotas  quotaTable
+	ownSum  shardSummer
+
+	// announcements is by validator index. unannouncedAt is the last time at which fewer than k+f covered all batches.
+	announcements []protocol.ShardSumDigest
+	unannouncedAt time.Time
+	// block is nil while no columns are needed. idleAt is when the own quota was done, or zero.
+	block  *block
+	idleAt time.Time
+	// getDecoder draws on this validator's secret randomness, because the batch challenges are public by now.
+	getDecoder func() *dispersal.SumDecoder
+	sumFetcher *transfer.Fetcher
+	// provenSources sent right sums for the last block, so they are asked before sumSources. Both hold indexes.
+	provenSources, sumSources []int
+
 	// pendingShares holds, by validator index, the first recovery message that arrived before it was ordered.
 	pendingShares [][]byte
 	// attemptedMessageCount recovery messages were ordered at the last attempt to recover the secrets, and
@@ -67,19 +85,15 @@ type Aggregator struct {
 	isRecovering          bool
 	// seed is protocol.Result.Seed. It is set together with masks.
 	seed wire.Digest
-	// masks is nil until the secrets are recovered. isExpanding is set while a stripe of their sum is being expanded.
-	masks       *prg.MaskSet
-	stripes     []*stripe
-	isExpanding bool
-	// unmaskingCount workers are adding maskedSum to a stripe.
-	unmaskingCount int
-	stripeFetcher  *transfer.Fetcher
+	// masks is nil until the secrets are recovered, and expansion while none is in progress.
+	masks         *prg.MaskSet
+	expansion     *expansion
+	stripeFetcher *transfer.Fetcher
 	// isFalseSource marks the validators that have sent another stripe than they announced.
 	isFalseSource map[identity.PublicKey]bool
 	// lateRequestCount counts the requests for stripes after the round's result.
 	lateRequestCount int
-	// maskedSum is nil until it is decoded. publish overwrites it. model is the round's model.
-	maskedSum      []uint32
+	// model is the round's model.
 	model          inputArtifact
 	optimizerState inputArtifact
 	isPublishing   bool
@@ -96,17 +110,16 @@ func New(config Config) *Aggregator {
 	aggregator := &Aggregator{
 		Config:        config,
 		pendingShares: make([][]byte, validatorCount),
-		stripes:       newStripes(config.State.Layout.ParameterCount),
+		shardLength:   config.State.Layout.GetShardLength(),
+		stripes:       newStripes(config.State.Layout),
 		isFalseSource: map[identity.PublicKey]bool{},
-		decoding: sumCollector{
-			getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
-				return config.State.Layout.NewSumDecoder(secret)
-			}),
-			received:      make([]receivedSum, validatorCount),
-			announcements: make([]protocol.ShardSumDigest, validatorCount),
-		},
+		announcements: make([]protocol.ShardSumDigest, validatorCount),
+		getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
+			return config.State.Layout.NewSumDecoder(secret)
+		}),
 	}
-	aggregator.decoding.sumFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSum))
+	aggregator.updateQuotas()
+	aggregator.sumFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSum))
 	aggregator.stripeFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindStripe))
 	aggregator.StripeServer = &StripeServer{
 		host: config.Host, roundNumber: config.State.Domain.Round, committee: config.State.Committee,
@@ -118,6 +131,7 @@ func New(config Config) *Aggregator {
 
 // Update starts whatever the ledger's state and the finished work now allow.
 func (aggregator *Aggregator) Update() {
+	aggregator.updateQuotas()
 	if aggregator.closure == nil {
 		if aggregator.closure = aggregator.State.GetClosure(); aggregator.closure != nil {
 			aggregator.closedAt = aggregator.Host.Now()
@@ -125,11 +139,10 @@ func (aggregator *Aggregator) Update() {
 		}
 	}
 	aggregator.updateShardSum()
-	aggregator.updateCandidate()
-	aggregator.updateDecoding()
-	aggregator.updateSumRequests()
+	aggregator.updateBlock()
 	// A validator whose ledger lags fetches the stripes before it has executed the close.
 	hasStripes := aggregator.updateStripes()
+	aggregator.updateSumRequests()
 	if aggregator.closure != nil {
 		aggregator.updateUnmasking()
 		aggregator.updateResult(hasStripes)

@@ -9,34 +9,40 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// newPaddedCodeword returns a random vector and its shards, whose padding is not zero.
-func newPaddedCodeword(layout dispersal.Layout) (vector []uint32, shards [][]uint32) {
+// newPaddedCodeword returns the shards of a random vector, whose padding is not zero.
+func newPaddedCodeword(layout dispersal.Layout) [][]uint32 {
 	padded := make([]uint32, layout.RowCount*layout.GetShardLength())
 	prg.NewMaskSet([]prg.Term{{}}).AddTo(padded, 0)
-	return padded[:layout.ParameterCount], dispersal.NewLayout(len(padded), layout.ShardCount).Encode(padded)
+	return dispersal.NewLayout(len(padded), layout.ShardCount).Encode(padded)
 }
 
 func TestCodewordOfSeveralTilesHasTheDigestsOfAllShards(t *testing.T) {
 	layout := dispersal.NewLayout(10*prg.TileLength, 7)
-	expected, shards := newPaddedCodeword(layout)
+	shards := newPaddedCodeword(layout)
 	wrong := make([]uint32, layout.GetShardLength())
 	sums := [][]uint32{nil, shards[1], nil, shards[3], shards[4], wrong, nil}
-	actual, digests := decodeCodeword(wire.Domain{}, layout, sums)
-	if !slices.Equal(actual, expected) {
-		t.Error("the decoded vector differs from the encoded one")
+	const firstColumn = 5
+	columnCount := layout.GetShardLength() - firstColumn
+	actual := decodeCodeword(wire.Domain{}, layout.RowCount, sums, firstColumn, columnCount)
+	var expected []uint32
+	for _, row := range shards[:layout.RowCount] {
+		expected = append(expected, row[firstColumn:]...)
+	}
+	if !slices.Equal(actual.rows, expected) {
+		t.Error("the decoded rows differ from the encoded ones")
 	}
 	for index, shard := range shards {
-		if expected := hashShardSum(wire.Domain{}, shard); digests[index] != expected {
-			t.Errorf("shard %d has digest %v, expected %v", index, digests[index], expected)
+		if expected := hashShardSum(wire.Domain{}, shard[firstColumn:]); actual.digests[index] != expected {
+			t.Errorf("shard %d has digest %v, expected %v", index, actual.digests[index], expected)
 		}
 	}
 }
 
 func BenchmarkDecodeCodeword(b *testing.B) {
 	layout := dispersal.NewLayout(5_000_000, 60)
-	_, sums := newPaddedCodeword(layout)
+	sums := newPaddedCodeword(layout)
 	clear(sums[:30])
 	for b.Loop() {
-		decodeCodeword(wire.Domain{}, layout, sums)
+		decodeCodeword(wire.Domain{}, layout.RowCount, sums, 0, layout.GetShardLength())
 	}
 }

@@ -1,6 +1,9 @@
 package aggregator
 
 import (
+	"errors"
+	"slices"
+
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
@@ -10,9 +13,8 @@ import (
 
 // updateResult stores the artifacts once all stripes are known, and then votes for them.
 func (aggregator *Aggregator) updateResult(hasStripes bool) {
-	// The shard sums are as large as the model, so that is read only once they are no longer needed.
-	isDecoded := aggregator.maskedSum != nil || hasStripes && !aggregator.decoding.isComputing()
-	if !aggregator.isPublishing && isDecoded {
+	// The shard sums take memory too, so the model is read only once the quota is decoded.
+	if !aggregator.isPublishing && (hasStripes || !aggregator.isDecoding(blockQuota)) {
 		hasInputs := aggregator.loadInputs()
 		if hasInputs && hasStripes {
 			aggregator.publish()
@@ -32,7 +34,8 @@ func (aggregator *Aggregator) updateResult(hasStripes bool) {
 // publish computes the aggregate, the next model and its optimizer state, and syncs them.
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
-	buffer, stripes, contents := aggregator.takeVector(), aggregator.stripes, aggregator.StripeServer.contents
+	stripes, contents := aggregator.stripes, slices.Clone(aggregator.StripeServer.contents)
+	packing := aggregator.getPacking()
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.model = inputArtifact{}
 	aggregator.optimizerState = inputArtifact{}
@@ -42,19 +45,15 @@ func (aggregator *Aggregator) publish() {
 	closure := aggregator.closure
 	var result protocol.Result
 	aggregator.runWork(func() func() {
-		length := manifest.GetUpdateLength(encoding.Metrics)
-		if len(buffer) != length {
-			buffer = make([]uint32, length)
-		}
-		aggregate := field.AsVector[int32](field.AsBytes(buffer))
-		packing := manifest.NewPacking(encoding)
+		aggregate := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
+		errs := make([]error, len(stripes))
 		parallel.ForEach(len(stripes), func(index int) {
-			part := stripes[index]
-			coordinates := aggregate[packing.GetCoordinateIndex(part.start):]
-			elements := coordinates[:part.end-part.start]
-			unpackValues(elements, contents[index])
-			packing.Unpack(coordinates, elements, part.start)
+			errs[index] = stripes[index].decodeContent(aggregate, contents[index], packing)
 		})
+		if err := errors.Join(errs...); err != nil {
+			// f+1 validators have announced that content, so more than f are Byzantine.
+			return func() { aggregator.Logger.Error("cannot unmask the round", "error", err) }
+		}
 		result.MetricSums = model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
 		var next model.TrainingState
 		parallel.ForEach(2, func(index int) {

@@ -29,25 +29,6 @@ type shardSummer struct {
 	sentCount int
 }
 
-// sentSum is this validator's announced sum of its shards after the first batchCount batches.
-type sentSum struct {
-	batchCount int
-	message    wire.Message
-	transfer   wire.Transfer
-	// isSentTo is by validator index.
-	isSentTo []bool
-	// announcement is empty until a worker has hashed the sum.
-	announcement wire.Message
-	repeatAt     time.Time
-}
-
-func (summer *shardSummer) cancelSentSum() {
-	if summer.sent != nil {
-		summer.sent.transfer.Cancel()
-		summer.sent = nil
-	}
-}
-
 type headShard struct {
 	batch *round.Batch
 	// delivery is nil while the gateway is busy with a later batch.
@@ -180,8 +161,9 @@ func (aggregator *Aggregator) addAndBroadcastShards() {
 	summer.isAdding = true
 	batchCount := summer.seenCount
 	aggregator.runWork(func() func() {
-		sum := make([]uint32, len(shards[0]))
-		field.SumVectors(sum, shards)
+		sum := make([]uint32, aggregator.getColumn(getMaxQuotaEnd(len(aggregator.stripes))))
+		field.SumVectors(sum[:aggregator.shardLength], shards)
+		copy(sum[aggregator.shardLength:], sum)
 		return func() {
 			summer.isAdding = false
 			// A batch that was finalized meanwhile has made the sum obsolete.
@@ -219,22 +201,25 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 				return sizeBytes
 			}
 		}
-		stripeBytes := field.ElementSize * aggregator.stripes[0].end
-		head.delivery = inbox.NewWatch(gateway, stripeBytes+aggregator.getShardSize())
+		head.delivery = inbox.NewWatch(gateway, aggregator.stripes[0].getMaxSize()+aggregator.getShardSize())
 	}
 	head.delivery.Update(state.Layout.RowCount)
 	return isDue && head.delivery.IsOverdue() && !aggregator.Custodian.IsHeld(head.batch.Digest) &&
 		!aggregator.isRepairPostponed()
 }
 
-// isRepairPostponed reports that k+f other sums exist, so that the round probably ends without this validator's. Its
-// shard may be waiting behind the gateway's sums. But faulty validators may have announced theirs to this one alone, so
-// the wait lasts only as long as a trickling gateway could make it.
+// isRepairPostponed reports that k+f other sums exist, or that a validator on a slow link can expect them from the
+// workers, so that the round probably ends without this validator's. Its shard may be waiting behind the gateway's
+// sums. But faulty validators may have announced theirs to this one alone, so the wait after the close lasts only as
+// long as a trickling gateway could make it.
 func (aggregator *Aggregator) isRepairPostponed() bool {
-	repairBytes := aggregator.State.Layout.RowCount * aggregator.getShardSize()
-	trickleTime := transfer.ComputeLinkTime(aggregator.Host, 2*repairBytes)
+	state, quotas := aggregator.State, aggregator.quotas
+	isDecoded := aggregator.closure != nil && !aggregator.isDecoding(blockQuota) && aggregator.HasEnoughAnnouncedSums()
+	isDispensable := isDecoded ||
+		!quotas.isWorker(int(aggregator.Self)) && len(quotas.workers) >= 2*state.Layout.RowCount-1
+	trickleTime := transfer.ComputeLinkTime(aggregator.Host, 2*state.Layout.RowCount*aggregator.getShardSize())
 	timeout := aggregator.TimeoutFactor.Scale(2*transfer.StallTimeout + trickleTime)
-	return !aggregator.needsMaskedSum() && aggregator.Host.Now().Sub(aggregator.closedAt) < timeout
+	return isDispensable && (aggregator.closure == nil || aggregator.Host.Now().Sub(aggregator.closedAt) < timeout)
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.

@@ -7,7 +7,6 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -18,7 +17,7 @@ type StripeServer struct {
 	host        host.Host
 	roundNumber uint64
 	committee   *identity.Committee
-	// contents holds the result of packValues for each stripe, or nil. isServed is by validator index.
+	// contents holds the result of rice.Encode for each stripe, or nil. isServed is by validator index.
 	contents [][]byte
 	isServed []bool
 }
@@ -32,18 +31,14 @@ func (server *StripeServer) HandleRequest(from identity.PublicKey, request *prot
 	if content != nil && validatorIndex >= 0 {
 		reference := protocol.StripeReference{Round: request.Round, Index: request.Index}
 		message := wire.NewMessage(wire.KindStripe, reference).WithBody(content)
-		// Below the next round's shards, a late stripe would block its connection until they have all been sent.
-		server.host.Send(from, prioritizeFirst(message, wire.PriorityQuorum, &server.isServed[validatorIndex]))
+		// Below the next round's shards, a late stripe would block its connection until they have all been sent. Only
+		// the first has priority, because a peer can ask at will.
+		if !server.isServed[validatorIndex] {
+			server.isServed[validatorIndex] = true
+			message = message.WithPriority(wire.PriorityQuorum)
+		}
+		server.host.Send(from, message)
 	}
-}
-
-// prioritizeFirst gives priority only to the first message that passes with isServed, because a peer can ask at will.
-func prioritizeFirst(message wire.Message, priority wire.Priority, isServed *bool) wire.Message {
-	if *isServed {
-		return message
-	}
-	*isServed = true
-	return message.WithPriority(priority)
 }
 
 // fetchedStripe is the answer of source. content is nil until it has matched the digest that source announced.
@@ -57,14 +52,14 @@ type fetchedStripe struct {
 func (aggregator *Aggregator) fetchStripes(own, others []*stripe) {
 	var items []transfer.Item
 	for position, part := range slices.Concat(others, own) {
-		isEarly := position < len(others) && aggregator.maskedSum != nil
+		isEarly := position < len(others) && !aggregator.isDecoding(blockQuota)
 		isDue := isEarly || aggregator.countMissingAnnouncements(part) == 0
-		isComputed := part.isExpanded && aggregator.maskedSum != nil
+		isComputed := part.isExpanded && part.isDecoded
 		if isDue && !isComputed && part.fetched == nil && len(part.sources) > 0 {
 			request := protocol.StripeReference{Round: aggregator.State.Domain.Round, Index: part.index}
 			items = append(items, transfer.Item{
 				ID: part.index, Request: wire.NewMessage(wire.KindStripeRequest, request),
-				SizeBytes: field.ElementSize * (part.end - part.start), NeededCount: 1,
+				SizeBytes: part.getMaxSize(), NeededCount: 1,
 				Sources: aggregator.listStripeSources(part),
 			})
 		}
@@ -117,14 +112,14 @@ func (aggregator *Aggregator) HandleStripe(
 	}
 	// An answer is useful even if it is so late that the fetcher has declined it.
 	aggregator.stripeFetcher.HandleAnswer(from, part.index)
-	if part.fetched == nil && !part.isKnown.Load() && !aggregator.isUnusableSource(part, from) {
+	if part.fetched == nil && !part.isKnown && !aggregator.isUnusableSource(part, from) {
 		aggregator.checkContent(part, from, message.Body)
 	}
 	return nil
 }
 
 func (aggregator *Aggregator) addAnnouncement(part *stripe, from identity.PublicKey, digest wire.Digest) {
-	if _, hasAnnounced := part.announcements[from]; hasAnnounced || part.isKnown.Load() {
+	if _, hasAnnounced := part.announcements[from]; hasAnnounced || part.isKnown {
 		return
 	}
 	part.announcements[from] = digest

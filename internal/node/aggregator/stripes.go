@@ -2,29 +2,30 @@ package aggregator
 
 import (
 	"encoding/binary"
-	"slices"
-	"sync/atomic"
+	"fmt"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/rice"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxStripeCount weighs the announcements against the duplicated work at the end, which is one or two stripes. With
-// the most validators, a stripe is still smaller than a shard.
-const maxStripeCount = 64
-
-// stripe is a range of the aggregate. Validators share the unmasking: each computes its quota of stripes and announces
-// their digests. A stripe is known once it is computed locally, or once f+1 validators, and so an honest one, have
-// announced the digest of its fetched content. Nobody waits for a peer: a validator computes whatever is unknown.
+// stripe is a range of columns in all k rows of the code. Validators share the unmasking: each worker computes its
+// quota of stripes and announces their digests. A stripe is known once it is computed locally, or once f+1 validators,
+// and so an honest one, have announced the digest of its fetched content.
 type stripe struct {
-	index, start, end int
-	// masks is the range of the sum of the masks, from its expansion until a worker adds the masked sum to it.
-	masks      []uint32
-	isExpanded bool
+	index, columnCount int
+	// segments holds its range of the vector in each row. Only the last ones can lack elements, which are padding.
+	segments []segment
+	isOwn    bool
+	// masks holds the sum of the masks for each segment, and maskedSum is codeword.rows, until a worker adds them.
+	masks                 [][]uint32
+	maskedSum             []uint32
+	isExpanded, isDecoded bool
 	// announcements holds the first digest from each validator, and sources their keys in order of arrival.
 	announcements map[identity.PublicKey]wire.Digest
 	sources       []identity.PublicKey
@@ -33,33 +34,51 @@ type stripe struct {
 	matchCount int
 	// fetched is nil unless a source has answered with content that may be right.
 	fetched *fetchedStripe
-	// isKnown cancels an expansion in progress.
-	isKnown atomic.Bool
+	isKnown bool
 }
 
-func newStripes(parameterCount int) []*stripe {
-	const unit = maxStripeCount * prg.TileLength
-	length := (parameterCount + unit - 1) / unit * prg.TileLength
-	var stripes []*stripe
-	for start := 0; start < parameterCount; start += length {
-		stripes = append(stripes, &stripe{
-			index: len(stripes), start: start, end: min(start+length, parameterCount),
-			announcements: map[identity.PublicKey]wire.Digest{},
-		})
+// segment is the range [start, end) of the vector.
+type segment struct{ start, end int }
+
+func newStripes(layout dispersal.Layout) []*stripe {
+	stripeCount := protocol.CountStripes(layout.ParameterCount)
+	stripes, shardLength := make([]*stripe, stripeCount), layout.GetShardLength()
+	for index := range stripes {
+		start, end := index*shardLength/stripeCount, (index+1)*shardLength/stripeCount
+		part := &stripe{index: index, columnCount: end - start, announcements: map[identity.PublicKey]wire.Digest{}}
+		for row := range layout.RowCount {
+			part.segments = append(part.segments, segment{
+				start: min(row*shardLength+start, layout.ParameterCount),
+				end:   min(row*shardLength+end, layout.ParameterCount),
+			})
+		}
+		stripes[index] = part
 	}
 	return stripes
 }
 
-// listUnknownStripes returns the unknown stripes of this validator's quota, and all others. The quotas of all
-// validators cover each stripe f+1 times.
+// getColumn returns the first column of the stripe at position. Beyond the last stripe, both continue to count.
+func (aggregator *Aggregator) getColumn(position int) int {
+	return position * aggregator.shardLength / len(aggregator.stripes)
+}
+
+// countColumnBytes returns the size of stripes in one shard.
+func (aggregator *Aggregator) countColumnBytes(stripes protocol.StripeRange) int {
+	return field.ElementSize * (aggregator.getColumn(stripes.End) - aggregator.getColumn(stripes.First))
+}
+
+// getMaxSize bounds the content of the stripe. Two coordinates that share an element take at most 4.5 bytes.
+func (part *stripe) getMaxSize() int {
+	return rice.GetMaxSize(part.columnCount*len(part.segments)) * 9 / 8
+}
+
+// listUnknownStripes returns the unknown stripes of this validator's quota, and all others, from the quota's first on.
 func (aggregator *Aggregator) listUnknownStripes() (own, others []*stripe) {
-	committee, stripeCount := aggregator.State.Committee, len(aggregator.stripes)
-	firstIndex := int(aggregator.Self) * stripeCount / len(committee.Keys)
-	endIndex := (int(aggregator.Self) + committee.GetThreshold()) * stripeCount / len(committee.Keys)
-	for offset := range stripeCount {
-		switch part := aggregator.stripes[(firstIndex+offset)%stripeCount]; {
-		case part.isKnown.Load():
-		case firstIndex+offset < endIndex:
+	firstIndex := aggregator.quotas.ranges[aggregator.Self].First
+	for offset := range aggregator.stripes {
+		switch part := aggregator.stripes[(firstIndex+offset)%len(aggregator.stripes)]; {
+		case part.isKnown:
+		case part.isOwn:
 			own = append(own, part)
 		default:
 			others = append(others, part)
@@ -73,86 +92,65 @@ func (aggregator *Aggregator) countMissingAnnouncements(part *stripe) int {
 	return max(aggregator.State.Committee.GetThreshold()-part.matchCount, 0)
 }
 
-// updateStripes advances the unknown stripes, and reports whether all are known and no worker reads maskedSum.
-func (aggregator *Aggregator) updateStripes() (isComplete bool) {
-	own, others := aggregator.listUnknownStripes()
-	if aggregator.masks != nil && !aggregator.isExpanding {
-		if part := aggregator.selectStripe(own, others); part != nil {
-			aggregator.expandStripe(part)
-		}
-	}
-	for _, part := range aggregator.stripes {
-		if part.masks != nil && aggregator.maskedSum != nil {
-			aggregator.unmaskStripe(part)
-		}
-	}
-	aggregator.fetchStripes(own, others)
-	return len(own)+len(others)+aggregator.unmaskingCount == 0
-}
-
-// selectStripe returns the next stripe to expand, or nil.
-func (aggregator *Aggregator) selectStripe(own, others []*stripe) *stripe {
-	for _, part := range own {
-		if !part.isExpanded && aggregator.countMissingAnnouncements(part) > 0 {
-			return part
-		}
-	}
-	// While the shard sums are in transit, nobody can announce a stripe. Only a repair leaves the time to expand all.
-	isEarly := aggregator.Host.Now().Sub(aggregator.closedAt) < aggregator.computeDispersalTime()
-	if aggregator.maskedSum == nil && (isEarly || aggregator.hasEnded()) {
-		return nil
-	}
-	// Each missing announcement is equally likely, so that the validators divide the work of slow or silent peers.
+// drawStripe returns an unproven one of parts that isEligible, or nil. Each missing announcement is equally likely, so
+// that the validators divide the work of slow or silent peers.
+func (aggregator *Aggregator) drawStripe(parts []*stripe, isEligible func(*stripe) bool) *stripe {
 	var candidates []*stripe
-	var provenStripe *stripe
-	for _, part := range slices.Concat(own, others) {
-		if !part.isExpanded {
-			provenStripe = part
+	for _, part := range parts {
+		if isEligible(part) {
 			for range aggregator.countMissingAnnouncements(part) {
 				candidates = append(candidates, part)
 			}
 		}
 	}
 	if len(candidates) == 0 {
-		return provenStripe
+		return nil
 	}
 	var random [4]byte
 	aggregator.Host.ReadRandom(random[:])
 	return candidates[int(binary.LittleEndian.Uint32(random[:]))%len(candidates)]
 }
 
-func (aggregator *Aggregator) expandStripe(part *stripe) {
-	masks := aggregator.masks
-	aggregator.isExpanding = true
-	aggregator.runWork(func() func() {
-		values := field.NewAccumulator(part.end - part.start)
-		masks.AddToParallel(values, part.start, &part.isKnown)
-		return func() {
-			aggregator.isExpanding = false
-			// A canceled expansion leaves values incomplete.
-			if !part.isKnown.Load() {
-				part.masks = values
-				part.isExpanded = true
-			}
+// updateStripes advances the unknown stripes, and reports whether all are known.
+func (aggregator *Aggregator) updateStripes() (isComplete bool) {
+	own, others := aggregator.listUnknownStripes()
+	aggregator.fetchStripes(own, others)
+	aggregator.updateExpansion(own, others)
+	for _, part := range aggregator.stripes {
+		if part.masks != nil && part.maskedSum != nil {
+			aggregator.unmaskStripe(part)
 		}
-	})
+	}
+	return len(own)+len(others) == 0
 }
 
-// unmaskStripe adds the masked sum to the masks of part, and announces the result.
+// getPacking needs the roster.
+func (aggregator *Aggregator) getPacking() model.Packing {
+	if aggregator.packing == nil {
+		aggregator.packing = new(aggregator.State.Study.Manifest.NewPacking(aggregator.State.GetEncoding()))
+	}
+	return *aggregator.packing
+}
+
+// unmaskStripe adds the masks of part to its masked sum, and announces the result. The content holds the coordinates of
+// the segments in sequence, because those compress better than elements that carry two.
 func (aggregator *Aggregator) unmaskStripe(part *stripe) {
-	values, maskedSum, context := part.masks, aggregator.maskedSum, aggregator.State.Context
+	masks, maskedSum, context, packing := part.masks, part.maskedSum, aggregator.State.Context, aggregator.getPacking()
 	part.masks = nil
-	aggregator.unmaskingCount++
+	part.maskedSum = nil
 	aggregator.runWork(func() func() {
-		field.AddVector(values, maskedSum[part.start:part.end])
-		signed := field.AsVector[int32](field.AsBytes(values))
-		field.LiftSigned(signed, values)
-		content := packValues(signed)
+		coordinates, rows := part.newCoordinates(packing)
+		for row, values := range masks {
+			field.AddVector(values, maskedSum[row*part.columnCount:][:len(values)])
+			signed := field.AsVector[int32](field.AsBytes(values))
+			field.LiftSigned(signed, values)
+			packing.Unpack(rows[row], signed, part.segments[row].start)
+		}
+		content := rice.Encode(coordinates)
 		reference := protocol.StripeReference{
 			Round: context.Domain.Round, Index: part.index, Digest: hashStripe(context.Domain, content),
 		}
 		return func() {
-			aggregator.unmaskingCount--
 			aggregator.setStripeContent(part, content)
 			host.Broadcast(aggregator.Host, context.Committee.Keys, context.Committee.Keys[aggregator.Self],
 				wire.NewMessage(wire.KindStripeDigest, reference))
@@ -160,11 +158,39 @@ func (aggregator *Aggregator) unmaskStripe(part *stripe) {
 	})
 }
 
+// newCoordinates returns a buffer for the coordinates of the stripe, and its part for each segment.
+func (part *stripe) newCoordinates(packing model.Packing) (coordinates []int32, rows [][]int32) {
+	offsets := []int{0}
+	for row, segment := range part.segments {
+		length := packing.GetCoordinateIndex(segment.end) - packing.GetCoordinateIndex(segment.start)
+		offsets = append(offsets, offsets[row]+length)
+	}
+	coordinates = make([]int32, offsets[len(part.segments)])
+	for row := range part.segments {
+		rows = append(rows, coordinates[offsets[row]:offsets[row+1]])
+	}
+	return coordinates, rows
+}
+
+// decodeContent writes content, which is that of the stripe, to its segments of aggregate.
+func (part *stripe) decodeContent(aggregate []int32, content []byte, packing model.Packing) error {
+	coordinates, rows := part.newCoordinates(packing)
+	if err := rice.Decode(coordinates, content); err != nil {
+		return fmt.Errorf("stripe %d: %w", part.index, err)
+	}
+	for row, segment := range part.segments {
+		copy(aggregate[packing.GetCoordinateIndex(segment.start):], rows[row])
+	}
+	return nil
+}
+
 func (aggregator *Aggregator) setStripeContent(part *stripe, content []byte) {
 	aggregator.StripeServer.contents[part.index] = content
 	part.masks = nil
+	part.maskedSum = nil
 	part.fetched = nil
-	part.isKnown.Store(true)
+	part.isKnown = true
+	aggregator.cancelUnneededExpansion()
 }
 
 func hashStripe(domain wire.Domain, content []byte) wire.Digest {

@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/model/rice"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// A model of this size has 7 stripes, the last one shorter.
+// A model of this size has 7 stripes.
 const stripeLength, stripedParameterCount = 4096, 6*4096 + 1001
 
 // closeStripedRound returns a cluster that has only its close left, and the credited workstations. One drops out.
@@ -56,12 +57,14 @@ func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
 // and 6 announce first and serve only zeros. If isAnnounced, they also announce the digest of the zeros.
 func closeWithWrongStripes(t *testing.T, isAnnounced bool) {
 	const slow, firstFaultyIndex = 3, 5
-	// This is the packing of a stripe of zeros with 8 bits each.
-	wrongStripe := append([]byte{8}, make([]byte, stripeLength+8)...)
+	// Each stripe has 3 rows of 1,218 columns, and the last one 1 element less, which is in the same block of the code.
+	wrongStripe := rice.Encode(make([]int32, 3*1218))
 	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
 		delayLedgerOf(slow, envelope)
 		message := &envelope.Message
 		switch {
+		case message.Kind == wire.KindShardSum:
+			envelope.IsDropped = envelope.To == slow // It can compute no stripe, so it must find the right ones.
 		case envelope.From < firstFaultyIndex:
 			if message.Kind == wire.KindStripeDigest {
 				envelope.Delay = 10 * nodetest.Latency

@@ -40,40 +40,59 @@ func TestDigestsThatAreLostUntilAfterTheCloseAreRepeated(t *testing.T) {
 }
 
 // Validator 2 gets the sums of validators 0 and 1. The faulty validators 1 and 6 announce the shards of a wrong
-// codeword through the sums of 0 and 2, so it has k+f-1 matching digests.
+// codeword through the sums of 0 and 2, so it has k+f-1 matching digests. It is wrong in all stripes, or only in one
+// of the victim's quota, which is stripes 2 to 4.
 func TestWrongCodewordWithOneDigestTooFewIsRejected(t *testing.T) {
-	const victim = 2
+	for _, wrong := range []protocol.StripeRange{{First: 0, End: 7}, {First: 3, End: 4}, {First: 4, End: 5}} {
+		closeWithWrongCodeword(t, wrong)
+	}
+}
+
+func closeWithWrongCodeword(t *testing.T, wrong protocol.StripeRange) {
+	const victim, stripeCount = 2, 7
 	isFaulty := func(index int) bool { return index == 1 || index == 6 }
 	cluster, credited := closeStripedRound(t, func(*nodetest.Cluster, *nodetest.Envelope) {})
 	layout := cluster.Workstations[0].Opening.GetLayout()
-	sums := make([][]uint32, layout.ShardCount)
-	sums[1] = slices.Repeat([]uint32{7}, layout.GetShardLength())
-	forgers := map[int]bool{}
+	selectColumns := func(sum []uint32, first, end int) []uint32 {
+		return sum[first*len(sum)/stripeCount : end*len(sum)/stripeCount]
+	}
+	maskedSum := make([]uint32, layout.ParameterCount)
+	for _, workstation := range credited {
+		field.AddVector(maskedSum, workstation.Update.GetVector())
+	}
+	// The first k shards determine the wrong codeword.
+	sums := layout.Encode(maskedSum)
+	clear(selectColumns(sums[1], wrong.First, wrong.End))
+	forgers, forgedCount := map[int]bool{}, 0
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		from, message := envelope.From, &envelope.Message
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		envelope.IsDropped = isFaulty(from) && isVote || isStripeMessage(envelope)
 		switch {
-		case message.Kind == wire.KindShardSum && from == 1:
-			message.Body = field.AsBytes(sums[1])
+		case envelope.To != victim:
 		case message.Kind == wire.KindShardSum && from <= victim:
-			sums[from] = field.AsVector[uint32](message.Body)
-		case message.Kind == wire.KindShardSum && envelope.To == victim:
-			envelope.Delay += 8 * time.Second // The sums that correct the codeword arrive after the close.
-		case message.Kind == wire.KindShardSumDigest && isFaulty(from) && envelope.To == victim:
-			announced, err := wire.Decode[protocol.ShardSumDigest](message.Header)
-			if err != nil {
-				t.Fatal(err)
+			stripes := nodetest.Decode[protocol.ShardSumReference](message.Header).Stripes
+			forged := field.AsBytes(selectColumns(sums[from], stripes.First, stripes.End))
+			if from == 0 && !slices.Equal(message.Body, forged) {
+				t.Fatal("the sum of validator 0 is not on the wrong codeword")
 			}
-			forged := layout.RepairShard(sums, from)
-			announced.Digest = aggregator.HashShardSum(cluster.Committee.GetDomain(1), forged)
+			message.Body = forged
+			forgedCount++
+		case message.Kind == wire.KindShardSum:
+			envelope.Delay += 8 * time.Second // The sums that correct the codeword arrive after the close.
+		case message.Kind == wire.KindShardSumDigest && isFaulty(from):
+			announced := nodetest.Decode[protocol.ShardSumDigest](message.Header)
+			for index := range announced.Digests {
+				forged := selectColumns(layout.RepairShard(sums, from), index, index+1)
+				announced.Digests[index] = aggregator.HashShardSum(cluster.Committee.GetDomain(1), forged)
+			}
 			*message = wire.NewMessage(message.Kind, announced)
 			forgers[from] = true
 		}
 	}
 	cluster.RequirePublished(credited...)
-	if len(forgers) != 2 {
-		t.Errorf("%d validators forged a digest, expected 2", len(forgers))
+	if len(forgers) != 2 || forgedCount < 2 {
+		t.Errorf("%d validators forged digests and %d sums were checked, expected 2 of each", len(forgers), forgedCount)
 	}
 }
 

@@ -34,7 +34,8 @@ func newChallengeCoefficients(challenge wire.Digest) *prg.MaskSet {
 func (layout Layout) projectRows(coefficients *prg.MaskSet, rows ...[]uint32) []uint32 {
 	products := make([]uint32, len(rows)*layout.getProjectionCount())
 	var mutex sync.Mutex
-	parallel.ForEachRange(layout.GetShardLength(), projectionRangeLength, func(start, end int) {
+	// No row is longer than the first.
+	parallel.ForEachRange(len(rows[0]), projectionRangeLength, func(start, end int) {
 		rangeProducts := layout.projectColumns(coefficients, rows, start, end)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -20,8 +20,9 @@ func (layout Layout) NewSumDecoder(secret wire.Digest) *SumDecoder {
 }
 
 // Fingerprint returns the fingerprint of shard, which must stay secret, or ErrInvalidShard if shard is malformed.
-func (decoder *SumDecoder) Fingerprint(shard []uint32) ([]uint32, error) {
-	if err := checkElements(shard, decoder.layout.GetShardLength()); err != nil {
+// It has columnCount columns, which must be the same ones in all shards that are compared.
+func (decoder *SumDecoder) Fingerprint(shard []uint32, columnCount int) ([]uint32, error) {
+	if err := checkElements(shard, columnCount); err != nil {
 		return nil, err
 	}
 	return decoder.layout.projectRows(decoder.coefficients, shard), nil

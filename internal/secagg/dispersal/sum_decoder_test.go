@@ -88,7 +88,7 @@ func TestSumDecoderExcludesAlteredShards(t *testing.T) {
 			shards[index] = alterElement(shards[index], layout.GetShardLength()-1-index*277)
 		}
 		var err error
-		if fingerprints[index], err = decoder.Fingerprint(shards[index]); err != nil {
+		if fingerprints[index], err = decoder.Fingerprint(shards[index], layout.GetShardLength()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -106,12 +106,12 @@ func TestSumFingerprintChecksShardAndDependsOnSecret(t *testing.T) {
 	layout := NewLayout(4, 4)
 	decoder := layout.NewSumDecoder(wire.Digest{1})
 	for _, shard := range [][]uint32{nil, {1}, {1, 2, 3}, {1, field.Modulus}} {
-		if _, err := decoder.Fingerprint(shard); !errors.Is(err, ErrInvalidShard) {
+		if _, err := decoder.Fingerprint(shard, 2); !errors.Is(err, ErrInvalidShard) {
 			t.Errorf("shard=%v: error is %v, expected ErrInvalidShard", shard, err)
 		}
 	}
-	first, _ := decoder.Fingerprint([]uint32{1, 2})
-	second, _ := layout.NewSumDecoder(wire.Digest{2}).Fingerprint([]uint32{1, 2})
+	first, _ := decoder.Fingerprint([]uint32{1, 2}, 2)
+	second, _ := layout.NewSumDecoder(wire.Digest{2}).Fingerprint([]uint32{1, 2}, 2)
 	if slices.Equal(first, second) {
 		t.Error("two secrets give the same fingerprint")
 	}

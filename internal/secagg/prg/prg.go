@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// TileLength is the granularity of offsets, in elements.
-	TileLength = 4096
+	// OffsetAlignment is the granularity of offsets, in elements, and TileLength a multiple that fits the L1 cache.
+	OffsetAlignment = 1024
+	TileLength      = 4 * OffsetAlignment
 	// maxMaskLength is the number of words that the 32-bit block index addresses.
 	maxMaskLength = blockLength << 32
 	// chunkLength is the number of elements over which a kernel amortizes the setup of one seed.
@@ -89,7 +90,7 @@ func (kernel kernel) newMaskSet(terms []Term) *MaskSet {
 }
 
 // AddTo adds elements [offset, offset+len(vector)) of the sum to vector, which must be canonical.
-// It panics unless offset is a multiple of TileLength.
+// It panics unless offset is a multiple of OffsetAlignment.
 func (set *MaskSet) AddTo(vector []uint32, offset int) {
 	checkRange(offset, len(vector))
 	sum := chunkPool.Get().(*chunk)
@@ -104,9 +105,9 @@ func (set *MaskSet) AddTo(vector []uint32, offset int) {
 }
 
 func checkRange(offset, length int) {
-	if offset < 0 || offset%TileLength != 0 || offset > maxMaskLength-length {
+	if offset < 0 || offset%OffsetAlignment != 0 || offset > maxMaskLength-length {
 		panic(fmt.Sprintf("prg: offset=%d, length=%d: expected a multiple of %d and a range within [0, %d)",
-			offset, length, TileLength, maxMaskLength))
+			offset, length, OffsetAlignment, maxMaskLength))
 	}
 }
 

@@ -88,7 +88,8 @@ func TestAddToMatchesReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		terms := rapid.SliceOfN(rapid.Make[Term](), 0, 3).Draw(t, "terms")
 		length := rapid.IntRange(0, 2*chunkLength+5).Draw(t, "length")
-		checkKernels(t, terms, rapid.IntRange(0, (maxMaskLength-length)/TileLength).Draw(t, "tile")*TileLength, length)
+		page := rapid.IntRange(0, (maxMaskLength-length)/OffsetAlignment).Draw(t, "page")
+		checkKernels(t, terms, page*OffsetAlignment, length)
 	})
 }
 

@@ -49,7 +49,8 @@ func (faulty *faultyHost) getBatch(round uint64, manifest *protocol.BatchManifes
 
 // dataKinds lists the messages that serveData handles.
 var dataKinds = []wire.Kind{
-	wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindStripeDigest, wire.KindArtifact,
+	wire.KindShardResponse, wire.KindShardSum, wire.KindShardSumDigest, wire.KindStripe, wire.KindStripeDigest,
+	wire.KindArtifact,
 }
 
 // serveData handles the shards, shard sums and aggregates that peers need from this validator.
@@ -60,6 +61,11 @@ func (faulty *faultyHost) serveData(to identity.PublicKey, message wire.Message)
 	case len(message.Body) >= field.ElementSize && faulty.takeOpportunity(scenario.CorruptData):
 		faulty.countAction(scenario.CorruptData, "wrong_shards_and_sums")
 		faulty.Host.Send(to, corruptBody(message))
+	case message.Kind == wire.KindShardSumDigest && faulty.takeOpportunity(scenario.CorruptData):
+		// Each peer gets another wrong stripe, so the sum counts for some blocks and refutes others.
+		announced := decodeOwn[protocol.ShardSumDigest](message.Header)
+		announced.Digests[int(to[0])%len(announced.Digests)][0]++
+		faulty.Host.Send(to, wire.NewMessage(message.Kind, announced))
 	default:
 		faulty.Host.Send(to, message)
 	}

@@ -72,13 +72,18 @@ func (adversary *Adversary) listFetchRequests(status *peers.Status, divisor int)
 		wire.NewMessage(wire.KindCheckpointSignature, checkpoint.Signature{
 			Epoch: status.Epoch, Size: 1, IsRetry: true,
 		}),
-		wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: status.Round}),
 		wire.NewMessage(wire.KindStripeRequest, protocol.StripeReference{Round: status.Round - 1}),
 		// Requests of one kind alternate, because a validator ignores the repetition of the last one.
 		wire.NewMessage(wire.KindArtifactRequest, adversary.genesis.Model),
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}),
 		wire.NewMessage(wire.KindArtifactRequest, wire.Digest{}),
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{Round: status.Round - 1}),
+	}
+	// A validator drops an answer that it has still queued, but not one with other columns.
+	for first := range 2 {
+		stripes := protocol.StripeRange{First: first, End: protocol.CountStripes(adversary.layout.ParameterCount)}
+		request := protocol.ShardSumReference{Round: status.Round, Stripes: stripes}
+		messages = append(messages, wire.NewMessage(wire.KindShardSumRequest, request))
 	}
 	// Each ended round has credited at least half of the workstations.
 	logSize := 2 + int64(status.Round-1)*int64(len(adversary.genesis.Membership.Workstations)/2)

@@ -106,7 +106,7 @@ func addShards(vectors golden.Vectors) {
 	shards := layout.Encode(update)
 	decoder := layout.NewSumDecoder(firstDigest)
 	vectors["hash/batch-fingerprint-coefficients"] = layout.FingerprintVector(firstDigest, update)
-	vectors["hash/sum-fingerprint-coefficients"] = requireValue(decoder.Fingerprint(shards[0]))
+	vectors["hash/sum-fingerprint-coefficients"] = requireValue(decoder.Fingerprint(shards[0], len(shards[0])))
 	vectors["hash/fragment"] = protocol.HashFragment(domain, []byte{1})
 	vectors["hash/shard"] = dispersal.CommitShards(domain, shards).GetRoot()
 	vectors["value/shards"] = shards

@@ -48,6 +48,11 @@ var aggregateBugs = []bug{{
 	original: "matchCount >= 2*layout.RowCount-1", replacement: "matchCount >= 2*layout.RowCount-2",
 	detectors: []string{"node/aggregator.TestWrongCodewordWithOneDigestTooFewIsRejected"},
 }, {
+	name: "a block is compared in its first stripe only", file: "node/aggregator/decode.go",
+	original:    "slices.EqualFunc(current.stripes, current.candidate.codewords,",
+	replacement: "slices.EqualFunc(current.stripes[:1], current.candidate.codewords[:1],",
+	detectors:   []string{"node/aggregator.TestWrongCodewordWithOneDigestTooFewIsRejected"},
+}, {
 	name: "the result vote precedes the ordered shares", file: "node/aggregator/result.go",
 	original: "&& isReleaseOrdered {", replacement: "&& (isReleaseOrdered || true) {",
 	detectors: []string{"node/aggregator.TestUnmaskingDoesNotWaitForTheOrderOfTheSharesButTheVoteDoes"},

@@ -1,0 +1,97 @@
+package aggregator
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/dispersal"
+)
+
+// slowLinkRatio is by how much a link must be slower than that of a quorum to have no quota.
+const slowLinkRatio = 2
+
+// quotaTable divides the stripes among the workers, which are the connected validators without a slow link. A sender
+// thus knows which columns of its shard sum a worker needs. If their tables differ, the worker requests its columns.
+type quotaTable struct {
+	// workers lists validator indexes in increasing order.
+	workers []int
+	// ranges is by validator index. Together they cover each stripe f+1 times. Only a worker's is not empty.
+	ranges []protocol.StripeRange
+}
+
+func newQuotaTable(workers []int, layout dispersal.Layout, stripeCount int) quotaTable {
+	table := quotaTable{workers: workers, ranges: make([]protocol.StripeRange, layout.ShardCount)}
+	for rank, index := range workers {
+		first := rank * stripeCount / len(workers)
+		end := (rank + layout.RowCount) * stripeCount / len(workers)
+		table.ranges[index] = protocol.StripeRange{First: first, End: max(end, first+1)}
+	}
+	return table
+}
+
+// getMaxQuotaEnd bounds the position at which the quota of any table ends.
+func getMaxQuotaEnd(stripeCount int) int { return stripeCount + 2*stripeCount/3 }
+
+// listWorkers returns all validators if a quota would otherwise exceed two thirds of the stripes.
+func (aggregator *Aggregator) listWorkers() (workers []int) {
+	committee, hospitals := aggregator.State.Committee, aggregator.State.Membership.Hospitals
+	var rates []int64
+	var all []int
+	for index := range committee.Keys {
+		rates = append(rates, hospitals[index].GetLinkBytesPerSecond())
+		all = append(all, index)
+	}
+	quorumRate := slices.Sorted(slices.Values(rates))[len(rates)-committee.GetQuorum()]
+	now := aggregator.Host.Now()
+	for index, key := range committee.Keys {
+		if aggregator.Peers.IsConnectedAt(key, now) && slowLinkRatio*rates[index] >= quorumRate {
+			workers = append(workers, index)
+		}
+	}
+	if 2*len(workers) < 3*committee.GetThreshold() {
+		return all
+	}
+	return workers
+}
+
+// updateQuotas follows the connections until the exchange of the sums begins.
+func (aggregator *Aggregator) updateQuotas() {
+	if aggregator.closure != nil || aggregator.hasSentSum() {
+		return
+	}
+	workers, self := aggregator.listWorkers(), int(aggregator.Self)
+	if slices.Equal(workers, aggregator.quotas.workers) {
+		return
+	}
+	aggregator.quotas = newQuotaTable(workers, aggregator.State.Layout, len(aggregator.stripes))
+	aggregator.sumSources = aggregator.quotas.listSources(self)
+	switch own := aggregator.quotas.ranges[self]; {
+	case !aggregator.quotas.isWorker(self):
+		aggregator.block = nil
+	case aggregator.block == nil || aggregator.block.StripeRange != own:
+		aggregator.beginBlock(blockQuota, own)
+	}
+	for _, part := range aggregator.stripes {
+		part.isOwn = aggregator.block != nil && slices.Contains(aggregator.block.stripes, part)
+	}
+}
+
+func (table quotaTable) isWorker(index int) bool { return table.ranges[index].End > 0 }
+
+// listFollowers returns all workers around the ring, starting at index or else the next one.
+func (table quotaTable) listFollowers(index int) []int {
+	rank, _ := slices.BinarySearch(table.workers, index)
+	return slices.Concat(table.workers[rank:], table.workers[:rank])
+}
+
+// listSources returns the other workers, starting with the k−1 that send their sums to index, and then all others.
+func (table quotaTable) listSources(index int) []int {
+	sources := table.listFollowers(index)
+	slices.Reverse(sources)
+	for offset := range table.ranges {
+		if other := (index + offset) % len(table.ranges); !table.isWorker(other) {
+			sources = append(sources, other)
+		}
+	}
+	return slices.DeleteFunc(sources, func(source int) bool { return source == index })
+}

@@ -1,0 +1,104 @@
+package aggregator_test
+
+import (
+	"slices"
+	"testing"
+
+	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func countBodyBytes(cluster *nodetest.Cluster, kind wire.Kind, to int) (sizeBytes int) {
+	for _, envelope := range cluster.Delivered {
+		if envelope.Message.Kind == kind && envelope.To == to {
+			sizeBytes += len(envelope.Message.Body)
+		}
+	}
+	return sizeBytes
+}
+
+func TestHealthyValidatorReceivesOnlyTheColumnsOfItsQuota(t *testing.T) {
+	// The quota is 3 of 7 stripes, each of 1,218 columns, from k-1 = 2 peers.
+	const expected = 2 * 3 * 1218 * 4
+	cluster, credited := closeStripedRound(t, func(*nodetest.Cluster, *nodetest.Envelope) {})
+	cluster.RequirePublished(credited...)
+	for index := range cluster.Validators {
+		if actual := countBodyBytes(cluster, wire.KindShardSum, index); actual != expected {
+			t.Errorf("validator %d received %d bytes of shard sums, expected %d", index, actual, expected)
+		}
+	}
+}
+
+func TestConnectedValidatorsDivideAllStripesWithoutARequest(t *testing.T) {
+	const silent = 3
+	cluster := nodetest.NewClusterOfSize(t, 7, 1, stripedParameterCount)
+	cluster.CheckIn(cluster.Workstations...)
+	credited := slices.Delete(slices.Clone(cluster.Workstations), silent, silent+1)
+	cluster.Mask(credited...)
+	cluster.Validators[silent].Stop()
+	cluster.RunFor(peers.ContactTimeout)
+	cluster.Upload(credited...)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindShardSumRequest {
+			t.Errorf("validator %d requests a shard sum", envelope.From)
+		}
+	}
+	cluster.RequirePublished(credited...)
+}
+
+// The faulty validator is connected only to some others, so their tables of quotas differ.
+func TestValidatorsThatDisagreeOnTheWorkersRequestTheirColumns(t *testing.T) {
+	const faulty = 6
+	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == faulty && envelope.To%2 == 0
+	})
+	cluster.RequirePublished(credited...)
+	if !slices.ContainsFunc(cluster.Delivered, func(envelope nodetest.Envelope) bool {
+		return envelope.Message.Kind == wire.KindShardSumRequest
+	}) {
+		t.Error("no validator has requested a shard sum")
+	}
+}
+
+// The slow validator lacks a shard too. Without the votes of two others, the result needs its vote.
+func TestValidatorOnASlowLinkExchangesOnlyStripes(t *testing.T) {
+	const slow = 2
+	cluster := nodetest.NewClusterOfSize(t, 7, 1, stripedParameterCount)
+	cluster.ApproveChange(governance.Change{
+		Kind: governance.SetLinkRate, Name: "hospital-2", LinkMbitPerSecond: membership.DefaultLinkMbitPerSecond / 4,
+	})
+	cluster.WaitForAll("round 2", func(validator *nodetest.Validator) bool {
+		return validator.Node.GetStatus().Round == 2
+	})
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		kind := envelope.Message.Kind
+		isWithheld := kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == slow
+		envelope.IsDropped = isWithheld || envelope.From < slow && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		if (kind == wire.KindShardSum || kind == wire.KindShardRequest) && (envelope.From == slow || envelope.To == slow) {
+			t.Errorf("validator %d sends validator %d a message of kind %d", envelope.From, envelope.To, kind)
+		}
+	}
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations[:6]...)
+	cluster.RequirePublished(cluster.Workstations[:6]...)
+}
+
+func TestSumRequestWithAnInvalidRangeIsIgnored(t *testing.T) {
+	const requester, source = 0, 1
+	cluster, credited := closeStripedRound(t, func(*nodetest.Cluster, *nodetest.Envelope) {})
+	cluster.WaitUntil("an early sum", func() bool { return countMessages(cluster, wire.KindShardSum, source, 2) > 0 })
+	// No quota ends beyond position 11, and only the last range is valid.
+	for _, bounds := range [][2]int{{-1, 1}, {0, 0}, {3, 2}, {0, 8}, {10, 12}, {1<<63 - 2, 1<<63 - 1}, {4, 11}} {
+		request := protocol.ShardSumReference{Round: 1, Stripes: protocol.StripeRange{First: bounds[0], End: bounds[1]}}
+		cluster.Inject(requester, source, wire.NewMessage(wire.KindShardSumRequest, request))
+	}
+	cluster.RequirePublished(credited...)
+	if count := countMessages(cluster, wire.KindShardSum, source, requester); count != 1 {
+		t.Errorf("%d requests were answered, expected 1", count)
+	}
+}
