@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,9 +38,15 @@ func (log *diagnosisLog) recordIfNew(text string) bool {
 }
 
 // listOwnGateways returns the validator of hospital, or a member's gateway, and then its standby.
-func listOwnGateways(trust *submission.Trust, hospital string) []validator {
-	gateways := slices.Concat(trust.GetValidators(), trust.GetStandbys())
-	return slices.DeleteFunc(gateways, func(listed validator) bool { return listed.Hospital != hospital })
+func listOwnGateways(trust *submission.Trust, hospital string) (gateways []validator) {
+	for _, candidates := range [][]validator{trust.GetValidators(), trust.GetStandbys()} {
+		for _, candidate := range candidates {
+			if candidate.Hospital == hospital {
+				gateways = append(gateways, candidate)
+			}
+		}
+	}
+	return gateways
 }
 
 // findOwnValidator returns the latest known validator of the client's hospital, or a member's gateway. If there is
