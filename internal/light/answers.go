@@ -202,16 +202,13 @@ func (source readerSource) AnswerModelList() {
 }
 
 func (source readerSource) FindArtifact() session.ArtifactReader {
-	models := source.light.models
+	light := source.light
 	digest := *source.request.Digest
-	if !models.Has(source.light.roles.view.Opening.Model) {
-		models.reader.isPrefetching = false
-		return nil // One workstation's downloads must not slow the model that all the others wait for.
+	if light.models.Has(digest) {
+		return light.models
 	}
-	if refusal := models.fetchArtifact(digest); refusal != nil {
+	if refusal := light.downloads.requestArtifact(digest); refusal != nil {
 		source.request.Respond(&protocol.Response{Refusal: refusal})
-	} else if models.Has(digest) {
-		return models
 	}
 	return nil
 }

@@ -35,16 +35,17 @@ type Node struct {
 	core.Config
 	messageTypes wire.MessageTypes
 
-	self     identity.PublicKey
-	peers    *peers.Table
-	trust    *trust
-	follower *follower
-	reader   *reader
-	models   *modelCache
-	updates  *host.Debouncer
-	history  history
-	rollback rollbackDetector
-	slowLink core.SlowLinkDetector
+	self      identity.PublicKey
+	peers     *peers.Table
+	trust     *trust
+	follower  *follower
+	reader    *reader
+	models    *modelCache
+	downloads *downloads
+	updates   *host.Debouncer
+	history   history
+	rollback  rollbackDetector
+	slowLink  core.SlowLinkDetector
 
 	addressSearch addressSearch
 	lostEpoch     lostEpochDetector
@@ -98,8 +99,9 @@ func (light *Node) Start() error {
 		return err
 	}
 	light.follower = newFollower(light.Host, light.peers, light.trust)
-	light.reader = newReader(light, wire.KindQuery)
+	light.reader = newReader(light)
 	light.models = newModelCache(light)
+	light.downloads = newDownloads(light)
 	light.InitialModel = nil
 	light.updateAccess()
 	light.updates.Request(0)
@@ -117,13 +119,14 @@ func (light *Node) update() {
 	light.hasQuorum = light.peers.HasQuorum(light.context.Committee)
 	if light.roles != nil {
 		light.roles.update()
-		light.models.fetchModel(light.roles.view.Opening)
 		light.history.update(light)
 		light.updateSlowLink()
 	}
 	light.sessions.AnswerRequests()
 	light.reader.update()
-	light.models.reader.update()
+	if light.roles != nil {
+		light.downloads.update(light.roles.view.Opening)
+	}
 	light.sendHeartbeats()
 	if light.ReportReadiness != nil {
 		light.ReportReadiness(light.IsReady())
@@ -196,7 +199,7 @@ func (light *Node) enterRound(fetched *answer) {
 	light.access = nil
 	light.history.beginRound(light.Host.Now(), view, light.endedView)
 	light.history.log.addEntry(view.Domain.Round, fetched.Proof)
-	light.models.Retain([]wire.Digest{opening.Model})
+	light.models.retained = nil // The first update of the round drops what the last one has left.
 	light.rollback = rollbackDetector{light: light, checkpoint: fetched.Proof.GetCheckpoint()}
 	saveRound(light.Store, roundRecord{
 		UnixMillis: light.Host.Now().UnixMilli(), Opening: &opening.Opening, Enrollment: first.Enrollment,

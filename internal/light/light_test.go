@@ -75,7 +75,7 @@ func TestMemberIsCreditedAndFetchesEachModelOnce(t *testing.T) {
 		for range roundCount {
 			fixture.requireModel(t, fixture.RunRound(fixture.Workstations...).ModelDigest)
 		}
-		if count := fixture.countReceived(wire.KindArtifactAnswer); count > roundCount+1 {
+		if count := fixture.countReceived(wire.KindArtifact); count > roundCount+1 {
 			t.Errorf("%d layers: %d models are downloaded, expected at most %d", layerCount, count, roundCount+1)
 		}
 		// A round needs its opening, its roster, the receipts of one batch and its result.
@@ -138,7 +138,7 @@ func falsifyMessage(message wire.Message) wire.Message {
 		body := slices.Clone(message.Body)
 		slices.Reverse(body)
 		return wire.NewMessage(message.Kind, answer).WithBody(body)
-	case wire.KindArtifactAnswer:
+	case wire.KindArtifact:
 		return message.WithBody([]byte("fake"))
 	default:
 		return message

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/identity"
@@ -42,8 +43,8 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 		light.rollback.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.lostEpoch.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
-	case wire.KindArtifactAnswer:
-		light.models.reader.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message), message.Body)
+	case wire.KindArtifact:
+		light.downloads.HandleAnswer(from, wire.GetHeader[artifact.Answer](message), message.Body)
 	default:
 		return light.routeToGateway(from, message)
 	}

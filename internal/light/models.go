@@ -5,21 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// modelCache holds the round's model, and each other artifact that a client has asked for during the round.
+// modelCache holds the round's model, what leads to it, and each other artifact that a client has asked for during the
+// round.
 type modelCache struct {
 	*artifact.Cache
-	light  *Node
-	reader *reader
+	light *Node
 	// unwritten holds the artifacts that the disk lacks, so that a hung disk withholds none.
 	unwritten map[wire.Digest][]byte
+	// retained is the argument of the last Retain.
+	retained []wire.Digest
 	// writingSince is the start of the one write in progress, or zero.
 	writingSince time.Time
 	// readingSince holds the start of each read in progress.
@@ -29,53 +29,42 @@ type modelCache struct {
 func newModelCache(light *Node) *modelCache {
 	cache := &modelCache{
 		Cache: artifact.NewCache(light.Host, light.Store), light: light,
-		reader:    newReader(light, wire.KindArtifactQuery),
 		unwritten: map[wire.Digest][]byte{}, readingSince: map[wire.Digest]time.Time{},
 	}
 	if light.context.Domain.Round == 1 && wire.HashBytes(light.InitialModel) == light.Genesis.Model {
-		cache.storeArtifact(light.Genesis.Model, light.InitialModel)
+		cache.Write(light.Genesis.Model, light.InitialModel, nil)
 	}
 	return cache
 }
 
-// fetchModel gets the model before a workstation asks, so that an idle standby has it when its validator fails.
-func (cache *modelCache) fetchModel(opening *protocol.Opening) {
-	cache.reader.isPrefetching = !cache.Has(opening.Model)
-	_ = cache.fetchArtifact(opening.Model) // The next update asks again after a refusal.
-}
-
-// fetchArtifact goes on fetching the artifact with digest unless it is held. It returns nil, or a refusal on which f+1
-// validators agree.
-func (cache *modelCache) fetchArtifact(digest wire.Digest) *protocol.Refusal {
-	if cache.Has(digest) {
-		return nil
-	}
-	request := protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}
-	fetched := cache.reader.readOnce(request, func(_ *submission.Trust, response *protocol.Response) (any, error) {
-		return nil, submission.VerifyContent("artifact", response.Body, digest)
-	})
-	if fetched == nil {
-		return nil
-	}
-	if fetched.Refusal == nil {
-		cache.storeArtifact(digest, fetched.Body)
-	}
-	return fetched.Refusal
-}
-
-// storeArtifact keeps data only in memory if another write is in progress. Each write to a hung disk would otherwise
-// hold a model for good.
-func (cache *modelCache) storeArtifact(digest wire.Digest, data []byte) {
-	// Beside the round's model, only the latest artifact stays in memory.
-	maps.DeleteFunc(cache.unwritten, func(other wire.Digest, _ []byte) bool {
-		return other != cache.light.roles.view.Opening.Model
-	})
+// Write implements artifact.Holder. Has is true at once, so it calls no function after the write.
+func (cache *modelCache) Write(digest wire.Digest, data []byte, _ func()) {
+	// Beside the retained artifacts, only the latest one stays in memory.
+	cache.dropUnwritten()
 	cache.unwritten[digest] = data
-	if !cache.writingSince.IsZero() {
+	// The aggregate of a step is needed only until it is applied.
+	if !slices.Contains(cache.retained, digest) || !cache.isAggregate(digest) {
+		cache.writeToDisk(digest)
+	}
+}
+
+func (cache *modelCache) isAggregate(digest wire.Digest) bool {
+	return cache.light.roles.view.Opening.IsAggregate(digest)
+}
+
+func (cache *modelCache) dropUnwritten() {
+	maps.DeleteFunc(cache.unwritten, func(digest wire.Digest, _ []byte) bool {
+		return !slices.Contains(cache.retained, digest)
+	})
+}
+
+// writeToDisk writes one artifact at a time. Each write to a hung disk would otherwise hold a model for good.
+func (cache *modelCache) writeToDisk(digest wire.Digest) {
+	if !cache.writingSince.IsZero() || cache.isDiskHung() {
 		return
 	}
 	cache.writingSince = cache.light.Host.Now()
-	cache.Write(digest, data, func() {
+	cache.Cache.Write(digest, cache.unwritten[digest], func() {
 		cache.writingSince = time.Time{}
 		delete(cache.unwritten, digest)
 		cache.light.updates.Request(0)
@@ -102,18 +91,25 @@ func (cache *modelCache) Read(digest wire.Digest, use func(data []byte)) {
 	})
 }
 
-// Retain drops every artifact that is not in retained.
+// Retain drops every artifact that is not in retained, if that differs from the last list, and goes on writing the
+// others.
 func (cache *modelCache) Retain(retained []wire.Digest) {
-	maps.DeleteFunc(cache.unwritten, func(digest wire.Digest, _ []byte) bool {
-		return !slices.Contains(retained, digest)
-	})
-	cache.Cache.Retain(retained)
+	if !slices.Equal(retained, cache.retained) {
+		cache.retained = retained
+		cache.dropUnwritten()
+		cache.Cache.Retain(retained)
+	}
+	for _, digest := range retained {
+		if cache.unwritten[digest] != nil && !cache.isAggregate(digest) {
+			cache.writeToDisk(digest)
+		}
+	}
 }
 
 // isDiskHung reports whether a read or write has lasted a contact timeout longer than a model takes on a slow link.
 func (cache *modelCache) isDiskHung() bool {
 	light := cache.light
-	modelTime := host.ComputeSlowLinkTime(field.ElementSize * light.context.Study.Manifest.CountParameters())
+	modelTime := host.ComputeSlowLinkTime(field.ElementSize * light.context.Layout.ParameterCount)
 	limit := light.Host.Now().Add(-light.peers.GetContactTimeout() - modelTime)
 	startTimes := append(slices.Collect(maps.Values(cache.readingSince)), cache.writingSince)
 	return slices.ContainsFunc(startTimes, func(start time.Time) bool { return !start.IsZero() && start.Before(limit) })

@@ -51,19 +51,16 @@ type answer struct {
 	value any
 }
 
-// reader fetches the answers to the queries of one kind. Its callers repeat a read at each update for as long as they
+// reader fetches the answers to queries. Its callers repeat a read at each update for as long as they
 // need it, and a fetch that nobody repeats is canceled.
 type reader struct {
 	light   *Node
-	kind    wire.Kind
 	fetcher *transfer.Fetcher
 	// lookups is by protocol.QueryAnswer.Query. needed lists those that were read in this update.
 	lookups map[wire.Digest]*lookup
 	needed  []*lookup
 	sources sourceOrder
 	pages   pageCache
-	// isPrefetching is set in an update in which the round's model is missing and no client waits for it.
-	isPrefetching bool
 }
 
 type lookup struct {
@@ -87,16 +84,13 @@ type lookup struct {
 	latestBehind *answer
 	// useCount counts the single-use answers so far.
 	useCount int
-	// hasFalseAnswer is set once an answer has failed verification.
-	hasFalseAnswer bool
 }
 
-func newReader(light *Node, kind wire.Kind) *reader {
-	answerKind := light.messageTypes[kind].AnswerKind
-	inbox := transfer.Inbox{Host: light.Host, TimeoutFactor: light.TimeoutFactor, Kind: answerKind}
+func newReader(light *Node) *reader {
+	inbox := transfer.Inbox{Host: light.Host, TimeoutFactor: light.TimeoutFactor, Kind: wire.KindQueryAnswer}
 	return &reader{
-		light: light, kind: kind, fetcher: transfer.NewFetcher(inbox), lookups: map[wire.Digest]*lookup{},
-		sources: sourceOrder{light: light, prefersOwnValidator: kind == wire.KindArtifactQuery},
+		light: light, fetcher: transfer.NewFetcher(inbox), lookups: map[wire.Digest]*lookup{},
+		sources: sourceOrder{light: light},
 	}
 }
 
@@ -106,7 +100,7 @@ func (reader *reader) read(asked query) *answer {
 	now := reader.light.Host.Now()
 	asked.Client = cmp.Or(asked.Client, reader.light.self)
 	asked.Request.KnownEpoch = reader.light.trust.verifier.GetEpoch()
-	message := wire.NewMessage(reader.kind, asked.Query)
+	message := wire.NewMessage(wire.KindQuery, asked.Query)
 	id := wire.HashBytes(message.Header)
 	found := reader.lookups[id]
 	if found == nil {
@@ -169,9 +163,6 @@ func (reader *reader) newItem(needed *lookup) transfer.Item {
 	if len(sources) == 0 {
 		clear(needed.votes) // The true answer has changed during the vote.
 	}
-	if reader.isPrefetching && !needed.hasFalseAnswer {
-		sources = reader.sources.selectPrefetchSources(sources)
-	}
 	sizeBytes := reader.computeMaxAnswerBytes()
 	return transfer.Item{
 		ID: needed.id, Request: needed.message.WithMaxAnswerBytes(sizeBytes), SizeBytes: sizeBytes,
@@ -182,9 +173,6 @@ func (reader *reader) newItem(needed *lookup) transfer.Item {
 // computeMaxAnswerBytes is tight, because a faulty source can fill the downlink with that much.
 func (reader *reader) computeMaxAnswerBytes() int {
 	context := reader.light.context
-	if reader.kind == wire.KindArtifactQuery {
-		return context.MaxArtifactBytes
-	}
 	rosterBytes := 0
 	for index := range context.Membership.Hospitals {
 		rosterBytes += rosterBytesPerWorkstation * context.Membership.Hospitals[index].Quota
@@ -255,7 +243,6 @@ func (reader *reader) applyVerdict(asked *lookup, from identity.PublicKey, check
 	case verdict != nil:
 		light.Logger.Debug("rejected an answer", "from", from, "refusal", checked.Refusal, "cause", verdict)
 		if checked.Refusal == nil {
-			asked.hasFalseAnswer = true
 			reader.sources.demoteSource(from)
 		}
 		return

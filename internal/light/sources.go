@@ -57,20 +57,6 @@ func (order *sourceOrder) getHospitalKey() identity.PublicKey {
 	return context.Membership.Hospitals[self.GetHospital()].Key
 }
 
-// selectPrefetchSources restricts sources to a standby's own validator if that is among them. It may still be fetching
-// the model, and a second download would share its link. It is not asked before it has opened the round, because it
-// would refuse.
-func (order *sourceOrder) selectPrefetchSources(sources []identity.PublicKey) []identity.PublicKey {
-	own := order.getHospitalKey()
-	switch {
-	case !slices.Contains(sources, own):
-		return sources
-	case order.light.peers.GetStatus(own).Round < order.light.context.Domain.Round:
-		return nil
-	}
-	return []identity.PublicKey{own}
-}
-
 func moveToFront(keys []identity.PublicKey, key identity.PublicKey) []identity.PublicKey {
 	index := slices.Index(keys, key)
 	if index < 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/node"
 	"tavora.example/fedledger/internal/node/catchup"
@@ -34,7 +35,7 @@ func TestRemovedBootstrapPeerIsServedNothing(t *testing.T) {
 	restarted.BootstrapPeer = newBootstrapPeer(cluster.Validators[removedIndex])
 	restarted.Start()
 	cluster.Delivered = nil
-	cluster.Inject(removedIndex, 0, wire.NewMessage(wire.KindArtifactRequest, result.AggregateDigest))
+	cluster.Inject(removedIndex, 0, wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: result.AggregateDigest}))
 	cluster.Inject(removedIndex, 0, wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}))
 	cluster.RunFor(30 * time.Second)
 	servedKinds := map[wire.Kind]int{}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
@@ -78,7 +79,8 @@ func FuzzHandleMessage(f *testing.F) {
 		wire.NewMessage(wire.KindSnapshot, catchup.SnapshotHeader{}),
 		wire.NewMessage(wire.KindEntriesRequest, catchup.EntriesRequest{Start: 1, TreeSize: 1 << 62}),
 		wire.NewMessage(wire.KindEntries, logstore.Excerpt{Start: -1}),
-		wire.NewMessage(wire.KindArtifactRequest, cluster.Genesis.Model), wire.NewMessage(wire.KindArtifact, batch),
+		wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: cluster.Genesis.Model}),
+		wire.NewMessage(wire.KindArtifact, artifact.Answer{Request: artifact.Request{Digest: batch}, SizeBytes: 1}),
 	} {
 		add(seed)
 	}

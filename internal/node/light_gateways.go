@@ -15,7 +15,7 @@ import (
 
 // kindsFromLightGateway lists what a light gateway may send. It can therefore neither vote nor supply data.
 var kindsFromLightGateway = []wire.Kind{
-	wire.KindPeerStatus, wire.KindQuery, wire.KindArtifactQuery, ledger.KindPayloads, ledger.KindInventory,
+	wire.KindPeerStatus, wire.KindQuery, wire.KindArtifactRequest, ledger.KindPayloads, ledger.KindInventory,
 	wire.KindCheckInDelivery, wire.KindCheckInProbe, wire.KindShardDelivery, wire.KindShardProbe,
 	wire.KindShardRequest, wire.KindParticipationRequest, wire.KindPiece, wire.KindFragment,
 }

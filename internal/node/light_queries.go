@@ -17,15 +17,10 @@ import (
 type queryServer struct {
 	node *Node
 	// sessions holds those with a pending request.
-	sessions map[queryID]*session.Session
+	sessions map[identity.PublicKey]*session.Session
 	// bulkBuilds holds the responses that read much of the log, in order of arrival. Only the first is being built, so
 	// all light gateways together get one core and the memory of one such response.
 	bulkBuilds []func()
-}
-
-type queryID struct {
-	gateway identity.PublicKey
-	kind    wire.Kind
 }
 
 func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Message, query *protocol.Query) error {
@@ -35,12 +30,11 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 	if node.access.IsReplacedGateway(from) && node.isOpeningQuery(query) {
 		client = node.self
 	} else if !node.access.IsLightPeer(from) || node.access.GetHospital(query.Client) != hospital ||
-		!session.IsQuery(message.Kind, query.Request.Operation) {
+		!session.IsQuery(query.Request.Operation) {
 		return fmt.Errorf("query has operation %d for key %v, expected a read by a light gateway for hospital %q",
 			query.Request.Operation, query.Client, hospital)
 	}
-	id := queryID{from, message.Kind}
-	if earlier := server.sessions[id]; earlier != nil {
+	if earlier := server.sessions[from]; earlier != nil {
 		// A worker cannot be canceled, so replacing its query would let one gateway start any number of them.
 		if earlier.IsAnswering() {
 			return nil
@@ -48,11 +42,10 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 		earlier.Close()
 	}
 	opened := node.OpenSession(client)
-	server.sessions[id] = opened
+	server.sessions[from] = opened
 	isBulk := false
 	opened.ReserveMemory = func(size protocol.ResponseSize, build func()) {
-		// All downloads of an artifact share one copy.
-		isBulk = size.IsBulk && message.Kind == wire.KindQuery
+		isBulk = size.IsBulk
 		if isBulk {
 			server.queueBulkBuild(build)
 		} else {
@@ -60,16 +53,15 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 		}
 	}
 	request := query.Request
-	request.HasKeptTensors = false
 	opened.HandleRequest(&request, func(response *protocol.Response) {
-		delete(server.sessions, id)
+		delete(server.sessions, from)
 		answer := protocol.QueryAnswer{Query: wire.HashBytes(message.Header), Response: *response}
 		body := *response.SelectBody(request.Operation)
 		*answer.Response.SelectBody(request.Operation) = nil
 		if len(request.KnownSizes) > 0 {
 			body = nil // The gateway has the opening, and lacks only a client's prefix.
 		}
-		node.Host.Send(from, wire.NewMessage(MessageTypes[message.Kind].AnswerKind, answer).WithBody(body))
+		node.Host.Send(from, wire.NewMessage(wire.KindQueryAnswer, answer).WithBody(body))
 		if isBulk {
 			server.finishBulkBuild()
 		}
@@ -93,11 +85,9 @@ func (server *queryServer) finishBulkBuild() {
 
 // forgetGateway ends the queries of a gateway that has lost its access. One that a worker answers ends by itself.
 func (server *queryServer) forgetGateway(key identity.PublicKey) {
-	for _, kind := range []wire.Kind{wire.KindQuery, wire.KindArtifactQuery} {
-		if opened := server.sessions[queryID{key, kind}]; opened != nil && !opened.IsAnswering() {
-			opened.Close()
-			delete(server.sessions, queryID{key, kind})
-		}
+	if opened := server.sessions[key]; opened != nil && !opened.IsAnswering() {
+		opened.Close()
+		delete(server.sessions, key)
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"maps"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/ledger"
@@ -30,7 +31,7 @@ func listMessageTypes() wire.MessageTypes {
 
 	// events holds those of a hospital with 10,000 workstations.
 	events := wire.Limits{MaxBytes: 4 << 20, MaxItemCount: 256 << 10}
-	const shard, artifact = wire.BodyShard, wire.BodyArtifact
+	const shard, large = wire.BodyShard, wire.BodyArtifact
 	types := wire.MessageTypes{
 		wire.KindPeerStatus:          {Decode: wire.DecodeAs[peers.Status], Limits: scalar},
 		wire.KindCheckpointSignature: {Decode: wire.DecodeAs[checkpoint.Signature], Limits: scalar},
@@ -62,15 +63,14 @@ func listMessageTypes() wire.MessageTypes {
 			Decode: wire.DecodeAs[protocol.StripeReference], Limits: scalar, Body: shard, IsSolicited: true,
 		},
 		wire.KindSnapshot: {
-			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: artifact, IsSolicited: true,
+			Decode: wire.DecodeAs[catchup.SnapshotHeader], Limits: epochs, Body: large, IsSolicited: true,
 		},
 		wire.KindQueryAnswer: {
-			Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: epochs, Body: artifact, IsSolicited: true,
+			Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: epochs, Body: large, IsSolicited: true,
 		},
-		wire.KindArtifactAnswer: {
-			Decode: wire.DecodeAs[protocol.QueryAnswer], Limits: scalar, Body: artifact, IsSolicited: true,
+		wire.KindArtifact: {
+			Decode: wire.DecodeAs[artifact.Answer], Limits: scalar, Body: large, IsSolicited: true,
 		},
-		wire.KindArtifact: {Decode: wire.DecodeAs[wire.Digest], Limits: scalar, Body: artifact, IsSolicited: true},
 	}
 	// Sums, stripes and artifacts give the own workstations their model, which a slow link must not delay.
 	for kind, priority := range map[wire.Kind]wire.Priority{
@@ -98,9 +98,8 @@ func listMessageTypes() wire.MessageTypes {
 	addFetchRequest(wire.KindEntriesRequest, wire.KindEntries, wire.DecodeAs[catchup.EntriesRequest])
 	addFetchRequest(wire.KindHistoryRequest, wire.KindHistory, wire.DecodeAs[catchup.HistoryRequest])
 	addFetchRequest(wire.KindSnapshotRequest, wire.KindSnapshot, wire.DecodeAs[catchup.SnapshotRequest])
-	addFetchRequest(wire.KindArtifactRequest, wire.KindArtifact, wire.DecodeAs[wire.Digest])
+	addFetchRequest(wire.KindArtifactRequest, wire.KindArtifact, wire.DecodeAs[artifact.Request])
 	addFetchRequest(wire.KindQuery, wire.KindQueryAnswer, wire.DecodeAs[protocol.Query])
-	addFetchRequest(wire.KindArtifactQuery, wire.KindArtifactAnswer, wire.DecodeAs[protocol.Query])
 	maps.Copy(types, ledger.ListMessageTypes())
 	return types
 }

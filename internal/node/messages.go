@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/identity"
@@ -95,7 +96,9 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 	case wire.KindDecline: // It is for the network.
 	case wire.KindPeerStatus:
 		node.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
-	case wire.KindQuery, wire.KindArtifactQuery:
+	case wire.KindArtifactRequest:
+		node.catchup.ServeArtifact(from, *wire.GetHeader[artifact.Request](message), node.access.IsLightPeer(from))
+	case wire.KindQuery:
 		return node.queries.handleQuery(from, message, wire.GetHeader[protocol.Query](message))
 	case wire.KindParticipationRequest:
 		return node.answerParticipationRequest(from, wire.GetHeader[statistics.Request](message))
@@ -107,7 +110,7 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		node.catchup.HandleCheckpoint(from, *wire.GetHeader[string](message))
 		return node.certifier.HandleCheckpoint(from, *wire.GetHeader[string](message))
 	case wire.KindSnapshotRequest, wire.KindSnapshot, wire.KindHistoryRequest, wire.KindHistory,
-		wire.KindEntriesRequest, wire.KindEntries, wire.KindArtifactRequest, wire.KindArtifact:
+		wire.KindEntriesRequest, wire.KindEntries, wire.KindArtifact:
 		node.catchup.HandleMessage(from, message)
 	default:
 		return node.roleManager.routeRoundMessage(from, message)

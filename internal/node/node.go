@@ -86,7 +86,7 @@ func New(config core.Config) *Node {
 	node.lag = lagDetector{replica: shared}
 	node.heartbeats = heartbeatSender{replica: shared, roleManager: &node.roleManager, lag: &node.lag}
 	node.peerVersions = map[identity.PublicKey]peerVersion{shared.self: {version: wire.Version}}
-	node.queries = queryServer{node: node, sessions: map[queryID]*session.Session{}}
+	node.queries = queryServer{node: node, sessions: map[identity.PublicKey]*session.Session{}}
 	node.sessions = session.NewManager(shared.Host, func() *core.Access { return &node.access.Access }, node.newSource)
 	return node
 }

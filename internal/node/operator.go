@@ -186,7 +186,7 @@ func (source *logSource) refuseStalledFetch() {
 	node := source.node
 	task := source.task
 	now := node.Host.Now()
-	passCount, isArriving := node.catchup.GetArtifactProgress(task.model.Model)
+	passCount, isArriving := node.catchup.Downloads.GetProgress(task.model.Model)
 	if isArriving || task.progressAt.IsZero() {
 		task.progressAt = now
 		task.passCount = passCount

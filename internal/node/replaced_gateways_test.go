@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -46,8 +47,8 @@ func TestReplacedKeyOfAMemberReadsOnlyTheNextOpening(t *testing.T) {
 		}
 		requireAnswerCount(newQuery(wire.KindQuery, protocol.GetOpening, 2), 1)
 		requireAnswerCount(newQuery(wire.KindQuery, protocol.GetProvenEntries, 2), 0)
-		requireAnswerCount(newQuery(wire.KindArtifactQuery, protocol.GetArtifact, 2), 0)
-		requireAnswerCount(wire.NewMessage(wire.KindArtifactRequest, cluster.Genesis.Model), 0)
+		requireAnswerCount(newQuery(wire.KindQuery, protocol.GetArtifact, 2), 0)
+		requireAnswerCount(wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: cluster.Genesis.Model}), 0)
 		requireAnswerCount(wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}), 0)
 		if endsRound {
 			cluster.RunRound(cluster.Workstations[:memberIndex]...)

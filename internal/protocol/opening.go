@@ -28,6 +28,8 @@ type Opening struct {
 	EnrollmentDigests []uint64                     `cbor:",omitempty"`
 	Acceptances       membership.Acceptances       `cbor:",omitempty"`
 	FormerPolicies    map[string]membership.Policy `cbor:",omitempty"`
+	// Steps lists the latest rounds that have led to Model, oldest first.
+	Steps []ModelStep `cbor:",omitempty"`
 }
 
 // GetEnrollmentDigest returns the digest of the enrollments of hospital, or 0 if the opening has none.

@@ -5,7 +5,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Query is the header of wire.KindQuery and wire.KindArtifactQuery: a read that a light gateway asks of a validator
+// Query is the header of wire.KindQuery: a read that a light gateway asks of a validator
 // over its peer connection. It replaces the sender's earlier query of the same kind.
 type Query struct {
 	_ struct{} `cbor:",toarray"`
@@ -14,7 +14,7 @@ type Query struct {
 	Request Request
 }
 
-// QueryAnswer is the header of wire.KindQueryAnswer and wire.KindArtifactAnswer.
+// QueryAnswer is the header of wire.KindQueryAnswer.
 type QueryAnswer struct {
 	_ struct{} `cbor:",toarray"`
 	// Query is the wire.HashBytes of the query's header.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -38,6 +39,27 @@ func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
 		next.OptimizerState = wire.Digest{}
 	}
 	state.retainArtifacts(next, models)
+	next.Steps = nil
+	if replacement == nil && !state.Snapshot.IsBeforeProtocol5() {
+		next.Steps = state.listSteps(next.Published)
+	}
+}
+
+// listSteps returns the latest steps, with that of the ended round, whose aggregates are among published.
+func (state *State) listSteps(published []PublishedRound) []protocol.ModelStep {
+	steps := slices.Clone(state.StudyState.Steps)
+	if result := state.Result; result.IsModelApplied {
+		steps = append(steps, protocol.ModelStep{
+			Base: state.StudyState.Model, BaseState: state.StudyState.OptimizerState,
+			Aggregate: result.AggregateDigest, Model: result.ModelDigest, State: result.OptimizerStateDigest,
+			Optimizer: state.Study.Settings.GetOptimizer(), Encoding: state.GetEncoding(),
+			Credited: state.Roster.sumWeights(state.listCredited()),
+			Test:     model.NormTest{Norm: result.AggregateNorm, Budget: result.NormBudget, IsPassed: true},
+		})
+	}
+	return slices.DeleteFunc(steps[max(0, len(steps)-protocol.MaxModelStepCount):], func(step protocol.ModelStep) bool {
+		return len(published) == 0 || step.Encoding.Round < published[0].Round
+	})
 }
 
 // listModelsWithResult returns a copy of the retained models whose last is the result of the ended round.

@@ -125,6 +125,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		AppliedRoundCount: models[len(models)-1].AppliedRoundCount,
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,
+		Steps:             snapshot.Steps,
 	}
 	if snapshot.Version >= 4 {
 		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)

@@ -20,6 +20,8 @@ type StudyState struct {
 	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
 	// FrozenWeights has an element for each cohort that has had a release.
 	FrozenWeights []FrozenWeights `cbor:",omitempty"`
+	// Steps is protocol.Opening.Steps.
+	Steps []protocol.ModelStep `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

@@ -63,6 +63,11 @@ func (disk *Disk) ReadBlob(name string) ([]byte, bool) {
 	return data, err == nil
 }
 
+// ReadBlobRange implements Store.
+func (disk *Disk) ReadBlobRange(name string, buffer []byte, offset int) (byteCount int) {
+	return disk.readRange(disk.files, disk.getBlobPath(name), buffer, int64(blobHeaderSize+offset))
+}
+
 func (disk *Disk) readBlobFile(name string) ([]byte, error) {
 	content, err := readFile(disk.files, disk.getBlobPath(name))
 	if errors.Is(err, syscall.EIO) {

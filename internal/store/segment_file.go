@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // SegmentDirectoryName is the subdirectory of a store that holds the segments of the log. It is apart from the
@@ -28,13 +30,17 @@ func (disk *Disk) WriteSegment(name string, content []byte) {
 
 // ReadSegment implements Store.
 func (disk *Disk) ReadSegment(name string, buffer []byte, offset int64) (byteCount int) {
-	file, err := disk.segmentFiles.Open(disk.getSegmentPath(name))
+	return disk.readRange(disk.segmentFiles, disk.getSegmentPath(name), buffer, offset)
+}
+
+func (disk *Disk) readRange(files vfs.FS, path string, buffer []byte, offset int64) (byteCount int) {
+	file, err := files.Open(path)
 	if err == nil {
 		byteCount, err = file.ReadAt(buffer, offset)
 		_ = file.Close() // It was only read.
 	}
 	if !errors.Is(err, io.EOF) {
-		disk.requireSuccess("read segment "+name, ignoreSegmentDamage(err))
+		disk.requireSuccess("read "+path, ignoreSegmentDamage(err))
 	}
 	return byteCount
 }

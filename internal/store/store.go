@@ -27,6 +27,8 @@ type Store interface {
 	// ReadBlob returns the 4-byte-aligned content of name. A blob that fails its checksum is deleted and
 	// reported as absent, because peers can replace every blob.
 	ReadBlob(name string) (data []byte, isFound bool)
+	// ReadBlobRange fills buffer from offset on, as far as name exists and is readable. It verifies no checksum.
+	ReadBlobRange(name string, buffer []byte, offset int) (byteCount int)
 	// ListBlobs returns the sorted names, without the directory, of the blobs directly in directory.
 	ListBlobs(directory string) []string
 	// DeleteBlob removes name if it exists. A crash may undo it.

@@ -55,10 +55,9 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {
 			return
 		}
-		// A peer awaits one model at a time. Answers to the requests that it has repeated or withdrawn during the wait
+		// A peer awaits one piece of a model at a time. Answers to the requests that it has repeated or withdrawn during the wait
 		// would renew the debt, and delay the one that it needs.
-		isModel := answerKind == wire.KindArtifact || answerKind == wire.KindArtifactAnswer
-		if isModel && request.number != link.requestCounts[answerKind].Load() {
+		if answerKind == wire.KindArtifact && request.number != link.requestCounts[answerKind].Load() {
 			continue
 		}
 		if link.mesh.deliverAndWait(link.peer, request.Message, link.sendingWork) != nil {

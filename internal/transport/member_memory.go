@@ -65,7 +65,13 @@ func (mesh *Mesh) listMemberQueues() (holders []poolHolder) {
 		}
 		holder := poolHolder{quota: quota, evict: peer.dropOutgoingMessages}
 		for _, link := range peer.links {
+			hasPiece := false
 			for _, entry := range link.queue.listEntries() {
+				// All honest members await a piece of the round's aggregate at once, however many they are.
+				if entry.message.Kind == wire.KindArtifact && !hasPiece && !entry.queuedAt.Before(*mesh.roundStart.Load()) {
+					hasPiece = true
+					continue
+				}
 				holder.sizeBytes += mesh.countUnsharedBytes(entry.message, entry.queuedAt)
 			}
 		}
@@ -74,10 +80,10 @@ func (mesh *Mesh) listMemberQueues() (holders []poolHolder) {
 	return holders
 }
 
-// countUnsharedBytes leaves out a model, an opening or a roster of this round, of which all answers share one copy.
+// countUnsharedBytes leaves out an opening or a roster of this round, of which all answers share one copy.
 // It also leaves out a shard, which the validator holds anyway until it withdraws the answer.
 func (mesh *Mesh) countUnsharedBytes(message wire.Message, queuedAt time.Time) int {
-	isShared := mesh.config.MessageTypes[message.Kind].Body == wire.BodyArtifact ||
+	isShared := message.Kind == wire.KindQueryAnswer ||
 		message.Kind == wire.KindShardResponse && !message.IsCanceled()
 	if isShared && !queuedAt.Before(*mesh.roundStart.Load()) {
 		message.Body = nil

@@ -39,7 +39,6 @@ const (
 	KindDecline
 	KindEvents
 	KindQuery
-	KindArtifactQuery
 	KindStripeRequest
 	KindParticipationRequest
 	KindParticipationReport
@@ -64,7 +63,6 @@ const (
 	KindStripe
 	KindHistory
 	KindQueryAnswer
-	KindArtifactAnswer
 	KindPiece
 	KindFragment
 )

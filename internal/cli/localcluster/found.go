@@ -120,9 +120,6 @@ func createHospital(layout Layout, consortium Consortium, index, firstWorkstatio
 	configuration.ListenAddress, configuration.InitialModelPath = hospital.Address,
 		filepath.Join("..", "..", modelFileName)
 	configuration.DashboardAddress = hospital.DashboardAddress
-	if hospital.IsMember {
-		configuration.InitialModelPath = ""
-	}
 	if hospital.Configure != nil {
 		hospital.Configure(&configuration)
 	}

@@ -1,4 +1,5 @@
-// Package artifact stores models and aggregates by the SHA-256 of their content.
+// Package artifact stores models and aggregates by the SHA-256 of their content, serves them in pieces (server.go), and
+// gets the missing ones from validators (downloader.go) or from an earlier model and its aggregates (steps.go).
 package artifact
 
 import (

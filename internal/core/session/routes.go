@@ -2,7 +2,6 @@ package session
 
 import (
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // callerRole says which keys may request an operation.
@@ -37,16 +36,16 @@ const (
 type route struct {
 	caller    callerRole
 	readiness Readiness
-	// queryKind is the message in which a light gateway may send the operation, which then must change no state.
-	queryKind wire.Kind
+	// isQuery lets a light gateway send the operation in wire.KindQuery. It then must change no state.
+	isQuery bool
 	// handle answers a request, or returns without an answer and is called again at each update of the process.
 	handle func(*Request)
 	// handleAtValidator takes its place for an operation that a light gateway refuses.
 	handleAtValidator func(ValidatorSource)
 }
 
-// Values of route.queryKind.
-const noQuery, query, artifactQuery = wire.Kind(0), wire.KindQuery, wire.KindArtifactQuery
+// Values of route.isQuery.
+const noQuery, query = false, true
 
 var routes = map[protocol.Operation]route{
 	protocol.GetOpening:    {roleEnrolledKey, NeedsRoles, query, (*Request).answerOpening, nil},
@@ -57,7 +56,7 @@ var routes = map[protocol.Operation]route{
 	protocol.Countersign:   {roleWorkstation, NeedsRoles, noQuery, (*Request).advanceSubmission, nil},
 	protocol.GetReceipt:    {roleWorkstation, NeedsRoles, query, (*Request).advanceSubmission, nil},
 	protocol.GetResult:     {roleEnrolledKey, NeedsRoles, query, (*Request).answerResult, nil},
-	protocol.GetArtifact:   {roleModelReader, NeedsRoles, artifactQuery, (*Request).answerArtifact, nil},
+	protocol.GetArtifact:   {roleModelReader, NeedsRoles, noQuery, (*Request).answerArtifact, nil},
 	protocol.GetCheckpoint: {roleEnrolledKey, NeedsRoles, query, (*Request).answerCheckpoint, nil},
 	protocol.GetEntries:    {roleEnrolledKey, NeedsRoles, noQuery, (*Request).answerEntries, nil},
 	protocol.ListModels:    {roleEnrolledKey, NeedsRoles, query, (*Request).answerModelList, nil},
@@ -75,10 +74,8 @@ var routes = map[protocol.Operation]route{
 	protocol.SubmitMemberAction: {roleHospital, NeedsRoles, noQuery, nil, ValidatorSource.AdvanceMemberAction},
 }
 
-// IsQuery reports whether a light gateway may send operation in a message of kind.
-func IsQuery(kind wire.Kind, operation protocol.Operation) bool {
-	return kind != noQuery && routes[operation].queryKind == kind
-}
+// IsQuery reports whether a light gateway may send operation in wire.KindQuery.
+func IsQuery(operation protocol.Operation) bool { return routes[operation].isQuery }
 
 // findRefusal returns the first check of the route that request fails, or nil. It runs at each attempt, because a key
 // may lose its role while its request waits.

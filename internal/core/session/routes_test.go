@@ -130,20 +130,14 @@ func TestEachOperationOfTheProtocolHasOneHandler(t *testing.T) {
 }
 
 func TestLightGatewayMayQueryOnlyReads(t *testing.T) {
-	expected := map[wire.Kind][]protocol.Operation{
-		wire.KindArtifactQuery: {protocol.GetArtifact},
-		wire.KindQuery: {
-			protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
-			protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead, protocol.GetStatus,
-		},
-		noQuery: nil,
+	expected := []protocol.Operation{
+		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
+		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead, protocol.GetStatus,
 	}
-	for kind, operations := range expected {
-		for number := range 256 {
-			operation := protocol.Operation(number)
-			if actual := IsQuery(kind, operation); actual != slices.Contains(operations, operation) {
-				t.Errorf("IsQuery(%d, %d) is %t, expected %t", kind, operation, actual, !actual)
-			}
+	for number := range 256 {
+		operation := protocol.Operation(number)
+		if actual := IsQuery(operation); actual != slices.Contains(expected, operation) {
+			t.Errorf("IsQuery(%d) is %t, expected %t", operation, actual, !actual)
 		}
 	}
 }

@@ -1,10 +1,10 @@
 package catchup_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -32,9 +32,9 @@ func TestArtifactsThatAllValidatorsLostDelayNoOther(t *testing.T) {
 	var requested []wire.Digest
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		if envelope.From == 3 && envelope.Message.Kind == wire.KindArtifactRequest {
-			requested = append(requested, *nodetest.Decode[wire.Digest](envelope.Message.Header))
+			requested = append(requested, nodetest.Decode[artifact.Request](envelope.Message.Header).Digest)
 		}
-		// Validator 3 cannot compute the next model, and so must fetch it.
+		// Validator 3 cannot compute the next model, and so must fetch its aggregate.
 		kind := envelope.Message.Kind
 		envelope.IsDropped = envelope.To == 3 && (kind == wire.KindShardSum || kind == wire.KindStripeDigest)
 	}
@@ -44,8 +44,8 @@ func TestArtifactsThatAllValidatorsLostDelayNoOther(t *testing.T) {
 	}
 	current = cluster.RunRound(cluster.Workstations[:6]...).ModelDigest
 	cluster.RunFor(3 * time.Second)
-	if !slices.Contains(requested, current) {
-		t.Errorf("validator 3 has not asked for the new model in %d requests", len(requested))
+	if _, isStored := cluster.Validators[3].Disk.ReadBlob(artifact.GetBlobName(current)); !isStored {
+		t.Errorf("validator 3 lacks the new model after %d requests", len(requested))
 	}
 }
 
@@ -64,7 +64,7 @@ func TestEachMissingArtifactIsRequestedOnce(t *testing.T) {
 	requestCounts := map[string]int{}
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		if envelope.Message.Kind == wire.KindArtifactRequest {
-			requestCounts[nodetest.Decode[wire.Digest](envelope.Message.Header).String()]++
+			requestCounts[nodetest.Decode[artifact.Request](envelope.Message.Header).Digest.String()]++
 		}
 	}
 	validator.Start()

@@ -55,7 +55,13 @@ type Config struct {
 // Service fetches from peers and serves them.
 type Service struct {
 	Config
-	snapshots, entries, artifacts fetcher
+	// Downloads gets the missing artifacts.
+	Downloads          *artifact.Downloader
+	artifactServer     *artifact.Server
+	artifactRejections rejectionLog
+	// computedDigests is the argument of the last Update.
+	computedDigests    []wire.Digest
+	snapshots, entries fetcher
 	// height is the last height seen, and heightAt is when it was reached.
 	height           uint64
 	heightAt         time.Time
@@ -64,12 +70,7 @@ type Service struct {
 	backfillHead auditlog.Head
 	// isSealing is set while a worker seals or repairs a segment.
 	isSealing bool
-	// artifactAttemptCounts counts the requests for each missing artifact.
-	artifactAttemptCounts map[wire.Digest]int
-	// artifactDenials holds, for each missing artifact, the peers that have answered that they lack it.
-	artifactDenials map[wire.Digest][]identity.PublicKey
-	artifactRetryAt time.Time
-	served          map[servedKey]*servedRequest
+	served    map[servedKey]*servedRequest
 
 	// reported holds the epochs that peers have proven, and those of mergedTrust, the certifier's last known verifier.
 	reported, mergedTrust *auditlog.Verifier
@@ -90,6 +91,10 @@ type fetcher struct {
 	cursor int
 	// checking holds the peers whose answer is being verified, with its item's ID if it was awaited.
 	checking map[identity.PublicKey]any
+	rejectionLog
+}
+
+type rejectionLog struct {
 	// rejectedCount counts the invalid answers since the start.
 	rejectedCount     int
 	rejectionLoggedAt time.Time
@@ -108,20 +113,20 @@ type servedRequest struct {
 
 // New returns a service that does nothing before Update.
 func New(config Config) *Service {
-	return &Service{
-		Config:                config,
-		snapshots:             newFetcher(config, wire.KindSnapshot),
-		entries:               newFetcher(config, wire.KindEntries),
-		artifacts:             newFetcher(config, wire.KindArtifact),
-		heightAt:              config.Host.Now(),
-		artifactAttemptCounts: map[wire.Digest]int{},
-		artifactDenials:       map[wire.Digest][]identity.PublicKey{},
-		served:                map[servedKey]*servedRequest{},
-		reported:              config.Certifier.GetVerifier(),
-		exchanges:             map[identity.PublicKey]historyExchange{},
-		historyCursor:         int(config.Self[0]),
-		startedAt:             config.Host.Now(),
+	service := &Service{
+		Config:         config,
+		snapshots:      newFetcher(config, wire.KindSnapshot),
+		entries:        newFetcher(config, wire.KindEntries),
+		artifactServer: artifact.NewServer(config.Artifacts),
+		heightAt:       config.Host.Now(),
+		served:         map[servedKey]*servedRequest{},
+		reported:       config.Certifier.GetVerifier(),
+		exchanges:      map[identity.PublicKey]historyExchange{},
+		historyCursor:  int(config.Self[0]),
+		startedAt:      config.Host.Now(),
 	}
+	service.Downloads = service.newDownloader()
+	return service
 }
 
 // Update sends the requests that are due. It does not ask for computedDigests, which may yet be computed locally.
@@ -134,7 +139,7 @@ func (service *Service) Update(computedDigests []wire.Digest) {
 	service.snapshots.Update(snapshotItems...)
 	service.entries.Update(service.listEntryItems()...)
 	service.updateSegments()
-	service.fetchArtifact(computedDigests)
+	service.fetchArtifacts(computedDigests)
 }
 
 // HandleMessage serves a request, or verifies an answer. The header of message is decoded.
@@ -152,10 +157,8 @@ func (service *Service) HandleMessage(from identity.PublicKey, message wire.Mess
 		service.serveEntries(from, message, wire.GetHeader[EntriesRequest](message))
 	case wire.KindEntries:
 		service.handleEntries(from, wire.GetHeader[logstore.Excerpt](message))
-	case wire.KindArtifactRequest:
-		service.serveArtifact(from, message, *wire.GetHeader[wire.Digest](message))
 	case wire.KindArtifact:
-		service.handleArtifact(from, *wire.GetHeader[wire.Digest](message), message.Body)
+		service.Downloads.HandleAnswer(from, wire.GetHeader[artifact.Answer](message), message.Body)
 	}
 }
 
@@ -202,7 +205,7 @@ func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id
 		return func() {
 			delete(source.checking, from)
 			if err != nil {
-				service.logRejection(source, from, err)
+				service.logRejection(&source.rejectionLog, from, err)
 			}
 			if use != nil && wasAwaited {
 				source.cursor = max(slices.Index(service.ListSources(), from), 0)
@@ -216,7 +219,7 @@ func (service *Service) checkAnswer(source *fetcher, from identity.PublicKey, id
 }
 
 // logRejection writes one line a minute at most, so that a faulty peer cannot fill the log.
-func (service *Service) logRejection(source *fetcher, from identity.PublicKey, cause error) {
+func (service *Service) logRejection(source *rejectionLog, from identity.PublicKey, cause error) {
 	source.rejectedCount++
 	now := service.Host.Now()
 	if now.Sub(source.rejectionLoggedAt) >= time.Minute {

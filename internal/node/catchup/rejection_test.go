@@ -41,24 +41,23 @@ func newArtifactFixture() *artifactFixture {
 	}
 	self := identity.PublicKey{remoteIndex}
 	state := &round.State{Context: &round.Context{Committee: &identity.Committee{Keys: fixture.keys}}}
-	fixture.service = &Service{
-		Config: Config{
-			Host: fixture, Self: self, Peers: peers.NewTable(fixture, self, 1),
-			Artifacts:     artifact.NewCache(fixture, memorystore.New()),
-			GetState:      func() *round.State { return state },
-			ListSources:   func() []identity.PublicKey { return fixture.keys },
-			ListArtifacts: func() ([]wire.Digest, int) { return []wire.Digest{wire.HashBytes(fixture.model)}, 20e6 },
-			RequestUpdate: func(time.Duration) {},
-		},
-		artifactAttemptCounts: map[wire.Digest]int{},
-		artifactDenials:       map[wire.Digest][]identity.PublicKey{},
-	}
-	fixture.service.artifacts = newFetcher(fixture.service.Config, wire.KindArtifact)
+	fixture.service = &Service{Config: Config{
+		Host: fixture, Self: self, Peers: peers.NewTable(fixture, self, 1),
+		Artifacts:     artifact.NewCache(fixture, memorystore.New()),
+		GetState:      func() *round.State { return state },
+		RequestUpdate: func(time.Duration) {},
+	}}
+	fixture.service.Downloads = fixture.service.newDownloader()
+	fixture.service.Downloads.Update(artifact.Plan{
+		Digests: []wire.Digest{wire.HashBytes(fixture.model)}, MaxSizeBytes: 20e6, Threshold: 3,
+	})
 	return fixture
 }
 
 func (fixture *artifactFixture) sendAnswer(index int, body []byte) {
-	fixture.service.handleArtifact(fixture.keys[index], wire.HashBytes(fixture.model), body)
+	request := artifact.Request{Digest: wire.HashBytes(fixture.model), Number: artifact.IndexNumber}
+	answer := &artifact.Answer{Request: request, SizeBytes: len(body)}
+	fixture.service.Downloads.HandleAnswer(fixture.keys[index], answer, body)
 }
 
 func TestRejectedAnswersAreLoggedOnceAMinute(t *testing.T) {

@@ -83,7 +83,7 @@ func TestProductBinaryHasNoTestPackage(t *testing.T) {
 // purePackages matches the libraries that a deterministic package may use without restriction.
 var purePackages = regexp.MustCompile(
 	`^(bytes|cmp|errors|iter|maps|math|math/big|math/bits|regexp|slices|sort|strconv|strings|unicode(/.*)?|` +
-		`encoding(/.*)?|container/.*|hash/crc32|reflect|unsafe|weak|sync/atomic|simd/archsimd|` +
+		`encoding(/.*)?|container/.*|hash|hash/crc32|reflect|unsafe|weak|sync/atomic|simd/archsimd|` +
 		`crypto/(aes|cipher|ecdh|hpke|sha256|sha3|sha512|subtle)|` +
 		`github.com/(fxamacker/cbor/v2|klauspost/compress/zstd|` +
 		`oasisprotocol/curve25519-voi/(primitives/ed25519(/extra/cache)?|curve(/scalar)?)|x448/float16)|` +

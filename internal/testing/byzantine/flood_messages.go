@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
@@ -74,9 +75,9 @@ func (adversary *Adversary) listFetchRequests(status *peers.Status, divisor int)
 		}),
 		wire.NewMessage(wire.KindStripeRequest, protocol.StripeReference{Round: status.Round - 1}),
 		// Requests of one kind alternate, because a validator ignores the repetition of the last one.
-		wire.NewMessage(wire.KindArtifactRequest, adversary.genesis.Model),
+		wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: adversary.genesis.Model, IsPacked: true}),
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}),
-		wire.NewMessage(wire.KindArtifactRequest, wire.Digest{}),
+		wire.NewMessage(wire.KindArtifactRequest, artifact.Request{}),
 		wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{Round: status.Round - 1}),
 	}
 	// A validator drops an answer that it has still queued, but not one with other columns.

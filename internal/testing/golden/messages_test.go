@@ -104,8 +104,6 @@ var messageKinds = map[string]wire.Kind{
 	"Events":              wire.KindEvents,
 	"Query":               wire.KindQuery,
 	"QueryAnswer":         wire.KindQueryAnswer,
-	"ArtifactQuery":       wire.KindArtifactQuery,
-	"ArtifactAnswer":      wire.KindArtifactAnswer,
 	"Piece":               wire.KindPiece,
 	"Fragment":            wire.KindFragment,
 	"FragmentReport":      wire.KindFragmentReport,

@@ -107,6 +107,14 @@ func (memory *Store) ReadBlob(name string) ([]byte, bool) {
 	return append(make([]byte, 0, max(len(data), 16)), data...), true
 }
 
+// ReadBlobRange implements store.Store.
+func (memory *Store) ReadBlobRange(name string, buffer []byte, offset int) int {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	data := memory.blobs[name]
+	return copy(buffer, data[min(offset, len(data)):])
+}
+
 // ListBlobs implements store.Store.
 func (memory *Store) ListBlobs(directory string) []string {
 	memory.mutex.Lock()

@@ -65,8 +65,7 @@ func (world *world) transferMessage(from, to *validator, message wire.Message, l
 func (world *world) getBodyScale(kind wire.Kind) int {
 	switch kind {
 	case wire.KindPiece, wire.KindFragment,
-		wire.KindShardDelivery, wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindArtifact,
-		wire.KindArtifactAnswer:
+		wire.KindShardDelivery, wire.KindShardResponse, wire.KindShardSum, wire.KindStripe, wire.KindArtifact:
 		return max(world.schedule.BodyScale, 1)
 	default:
 		return 1

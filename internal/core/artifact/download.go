@@ -1,0 +1,233 @@
+package artifact
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"slices"
+	"sync"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model/rice"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// answerHeaderBytes covers the header and the frames of an answer.
+const answerHeaderBytes = 1 << 10
+
+// download is the state of one missing artifact. It verifies each piece against an index that f+1 validators have
+// sent, so the pieces can come from any validator and a wrong one costs only its own time. If fewer have the artifact,
+// it tries the index with the most votes. The artifact's digest decides in both cases.
+type download struct {
+	// request is that for the index.
+	request Request
+	votes   map[identity.PublicKey]*pieceIndex
+	// denials holds the last denial of each source, and isSkipped marks those that the current pass no longer asks.
+	denials   map[identity.PublicKey]*Answer
+	isSkipped map[identity.PublicKey]bool
+	// isRejected marks the sources that have sent wrong data, or have not supplied the pieces of their own index.
+	isRejected map[identity.PublicKey]bool
+	// checking holds the number that each source has answered, while a worker verifies it.
+	checking map[identity.PublicKey]int
+	// assembly is nil until an index is selected.
+	assembly *assembly
+	// passCount counts how often all sources have failed since the last piece, and sentCount the requests since then.
+	passCount, sentCount int
+	isPassEnded          bool
+	// deniedPassCount counts the passes after which the artifact seemed lost, and not only out of reach.
+	deniedPassCount int
+}
+
+type pieceIndex struct {
+	sizeBytes int
+	hashes    []byte
+}
+
+func (index *pieceIndex) equals(other *pieceIndex) bool {
+	return other != nil && index.sizeBytes == other.sizeBytes && bytes.Equal(index.hashes, other.hashes)
+}
+
+// assembly collects the pieces of one index.
+type assembly struct {
+	*pieceIndex
+	// getContent allocates outside the event loop. A worker writes only the range of the piece that it checks.
+	getContent    func() []byte
+	isReceived    []bool
+	receivedBytes int
+	// hasher has the first hashedCount pieces. It belongs to a worker while isHashing.
+	hasher      hash.Hash
+	hashedCount int
+	isHashing   bool
+}
+
+func newDownload(digest wire.Digest, isPacked bool) *download {
+	return &download{
+		request: Request{Digest: digest, IsPacked: isPacked, Number: IndexNumber},
+		votes:   map[identity.PublicKey]*pieceIndex{}, denials: map[identity.PublicKey]*Answer{},
+		isSkipped: map[identity.PublicKey]bool{}, isRejected: map[identity.PublicKey]bool{},
+		checking: map[identity.PublicKey]int{},
+	}
+}
+
+func (download *download) selectIndex(index *pieceIndex) {
+	download.assembly = &assembly{
+		pieceIndex: index, getContent: sync.OnceValue(func() []byte { return allocateAligned(index.sizeBytes) }),
+		isReceived: make([]bool, countPieces(index.sizeBytes)), hasher: sha256.New(),
+	}
+}
+
+// findBestIndex returns the index for which most of sources have voted, or nil.
+func (download *download) findBestIndex(sources []identity.PublicKey) (best *pieceIndex, bestCount int) {
+	for _, key := range sources {
+		if index := download.votes[key]; index != nil && index != best {
+			if count := download.countVotes(index); count > bestCount {
+				best, bestCount = index, count
+			}
+		}
+	}
+	return best, bestCount
+}
+
+func (download *download) countVotes(index *pieceIndex) (count int) {
+	for _, other := range download.votes {
+		if other == index {
+			count++
+		}
+	}
+	return count
+}
+
+// addVote makes equal indexes share one pointer.
+func (download *download) addVote(from identity.PublicKey, index *pieceIndex) {
+	for _, other := range download.votes {
+		if index.equals(other) {
+			index = other
+		}
+	}
+	download.votes[from] = index
+}
+
+// abandonIndex drops the selected index with its pieces, and rejects the sources that have voted for it.
+func (download *download) abandonIndex() {
+	for key, index := range download.votes {
+		if index == download.assembly.pieceIndex {
+			download.isRejected[key] = true
+			delete(download.votes, key)
+		}
+	}
+	download.assembly = nil
+}
+
+// listItems returns the next windowSize pieces that are missing, and the index unless it is proven.
+func (download *download) listItems(plan *Plan, windowSize int) (items []transfer.Item) {
+	var voters, others []identity.PublicKey
+	assembly := download.assembly
+	for _, key := range plan.Sources {
+		switch {
+		case download.isSkipped[key] || download.isRejected[key]:
+		case download.votes[key] == nil:
+			others = append(others, key)
+		case assembly != nil && download.votes[key] == assembly.pieceIndex:
+			voters = append(voters, key)
+		}
+	}
+	_, voteCount := download.findBestIndex(plan.Sources)
+	if assembly != nil && download.countVotes(assembly.pieceIndex) >= plan.Threshold {
+		voters = append(voters, others...)
+	} else {
+		item := download.newItem(IndexNumber, minPieceBytes, others)
+		if plan.MaxSizeBytes > minPieceBytes {
+			// With 2f+1 requests, no silent validator delays the vote.
+			item.NeededCount = plan.Threshold
+			item.RedundantCount = plan.Threshold - 1
+			item.ReceivedCount = voteCount
+		}
+		items = append(items, item)
+	}
+	if assembly == nil {
+		return items
+	}
+	for number := assembly.hashedCount; number < len(assembly.isReceived) && windowSize > 0; number++ {
+		if !assembly.isReceived[number] && !download.isChecking(number) {
+			items = append(items, download.newItem(number, getPieceSize(assembly.sizeBytes), voters))
+			windowSize--
+		}
+	}
+	return items
+}
+
+func (download *download) newItem(number, pieceBytes int, sources []identity.PublicKey) transfer.Item {
+	request := download.request
+	request.Number = number
+	sizeBytes := rice.GetMaxSize(pieceBytes/field.ElementSize) + answerHeaderBytes
+	item := transfer.Item{
+		ID: request, Request: wire.NewMessage(wire.KindArtifactRequest, request).WithMaxAnswerBytes(sizeBytes),
+		SizeBytes: sizeBytes, NeededCount: 1, Sources: sources,
+	}
+	if download.isChecking(number) {
+		item.ReceivedCount = 1
+	}
+	return item
+}
+
+func (download *download) isChecking(number int) bool {
+	for _, other := range download.checking {
+		if other == number {
+			return true
+		}
+	}
+	return false
+}
+
+// endPass is called when no source delivers. The index with the most votes is then selected, or replaced by another.
+func (download *download) endPass(plan *Plan) (isChanged bool) {
+	download.sentCount = 0
+	if assembly := download.assembly; assembly != nil {
+		voteCount := download.countVotes(assembly.pieceIndex)
+		if voteCount < plan.Threshold && voteCount < len(download.votes) {
+			download.abandonIndex()
+		}
+	}
+	if best, _ := download.findBestIndex(plan.Sources); best != nil && download.assembly == nil {
+		download.selectIndex(best)
+		return true
+	}
+	if download.isPassEnded {
+		return false
+	}
+	if len(download.denials) > max(len(plan.Sources)-plan.Threshold, 0) {
+		download.deniedPassCount++
+	}
+	download.passCount++
+	download.isPassEnded = true
+	return true
+}
+
+// beginPass asks again the sources that have denied, and those that were rejected, since an honest one may be among
+// them.
+func (download *download) beginPass() {
+	download.isPassEnded = false
+	clear(download.isSkipped)
+	clear(download.isRejected)
+}
+
+// checkPiece stores a valid piece. It runs outside the event loop.
+func (assembly *assembly) checkPiece(request Request, piece []byte) error {
+	hash := hashPiece(piece)
+	if !bytes.HasPrefix(assembly.hashes[request.Number*len(hash):], hash[:]) {
+		return fmt.Errorf("piece %d of artifact %v does not match the index", request.Number, request.Digest)
+	}
+	start, end := getPieceRange(assembly.sizeBytes, request.Number)
+	return DecodePiece(assembly.getContent()[start:end], piece, request.IsPacked)
+}
+
+// countContiguousPieces returns the number of the first missing piece.
+func (assembly *assembly) countContiguousPieces() int {
+	if number := slices.Index(assembly.isReceived, false); number >= 0 {
+		return number
+	}
+	return len(assembly.isReceived)
+}

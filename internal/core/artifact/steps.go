@@ -1,0 +1,189 @@
+package artifact
+
+import (
+	"slices"
+
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/rice"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// route is a way to an artifact: the downloads that it needs in order, and their bytes.
+type route struct {
+	downloads []wire.Digest
+	sizeBytes int
+	// firstStep is the next step to apply, or nil.
+	firstStep *protocol.ModelStep
+}
+
+func (first route) concat(second route) route {
+	first.downloads = slices.Concat(first.downloads, second.downloads)
+	first.sizeBytes += second.sizeBytes
+	return first
+}
+
+// application gathers the inputs of one step.
+type application struct {
+	step protocol.ModelStep
+	// inputs has an element for each artifact whose read has begun, which is nil until that has ended.
+	inputs    map[wire.Digest][]byte
+	isRunning bool
+}
+
+// planSteps returns the artifacts that the plan needs from peers, and advances the step of the most urgent artifact
+// that has one.
+func (downloader *Downloader) planSteps() (digests []wire.Digest) {
+	plan := &downloader.plan
+	var firstStep *protocol.ModelStep
+	for _, digest := range plan.Digests {
+		if downloader.isExpected(digest) {
+			continue
+		}
+		best := route{downloads: []wire.Digest{digest}}
+		for index, step := range slices.Backward(plan.Steps) {
+			if digest == step.Model || digest == step.State {
+				best = downloader.findRoute(index, digest == step.Model, digest == step.State)
+				break
+			}
+		}
+		digests = append(digests, best.downloads...)
+		if firstStep == nil {
+			firstStep = best.firstStep
+		}
+	}
+	downloader.advanceStep(firstStep)
+	return digests
+}
+
+func isInSteps(steps []protocol.ModelStep, digest wire.Digest) bool {
+	return slices.ContainsFunc(steps, func(step protocol.ModelStep) bool {
+		return slices.Contains([]wire.Digest{step.Base, step.BaseState, step.Aggregate, step.Model, step.State}, digest)
+	})
+}
+
+// isExpected reports whether the artifact with digest needs no download.
+func (downloader *Downloader) isExpected(digest wire.Digest) bool {
+	return digest == wire.Digest{} || downloader.Holder.Has(digest) || downloader.Holder.IsWriting(digest) ||
+		slices.Contains(downloader.plan.Computed, digest)
+}
+
+// findRoute returns the cheaper way to the selected results of the step at index: their download, or that step.
+func (downloader *Downloader) findRoute(index int, needsModel, needsState bool) route {
+	plan := &downloader.plan
+	step := &plan.Steps[index]
+	direct := downloader.routeDirectly(step.Optimizer, step.Model, step.State, needsModel, needsState)
+	if len(direct.downloads) == 0 || downloader.failedSteps[step.Aggregate] {
+		return direct
+	}
+	hasState := step.BaseState != wire.Digest{}
+	derived := downloader.routeDirectly(step.Optimizer, step.Base, step.BaseState, true, hasState)
+	if index > 0 && plan.Steps[index-1].Model == step.Base && (!hasState || plan.Steps[index-1].State == step.BaseState) {
+		derived = downloader.findRoute(index-1, true, hasState)
+	}
+	if derived.firstStep == nil {
+		derived.firstStep = step
+	}
+	aggregateBytes := rice.EstimateSize(plan.Manifest.GetUpdateLength(step.Encoding.Metrics), step.Test.Norm)
+	derived = derived.concat(downloader.routeDownload(step.Aggregate, aggregateBytes))
+	if derived.sizeBytes < direct.sizeBytes {
+		return derived
+	}
+	return direct
+}
+
+func (downloader *Downloader) routeDirectly(
+	optimizer model.Optimizer, modelDigest, stateDigest wire.Digest, needsModel, needsState bool,
+) (direct route) {
+	manifest := downloader.plan.Manifest
+	if needsModel && !downloader.isExpected(modelDigest) {
+		direct = downloader.routeDownload(modelDigest, downloader.getFileSize())
+	}
+	if needsState {
+		direct = direct.concat(downloader.routeDownload(stateDigest, optimizer.GetStateSize(manifest.CountParameters())))
+	}
+	return direct
+}
+
+// getFileSize remembers the size, because it follows from the layout of all tensors.
+func (downloader *Downloader) getFileSize() int {
+	if manifest := downloader.plan.Manifest; manifest != downloader.sizedManifest {
+		downloader.sizedManifest = manifest
+		downloader.fileBytes = manifest.GetFileSize()
+	}
+	return downloader.fileBytes
+}
+
+// routeDownload counts only what is still missing of the sizeBytes in which the artifact with digest travels.
+func (downloader *Downloader) routeDownload(digest wire.Digest, sizeBytes int) route {
+	if downloader.isExpected(digest) {
+		return route{}
+	}
+	if download := downloader.downloads[digest]; download != nil {
+		if assembly := download.assembly; assembly != nil {
+			sizeBytes -= sizeBytes * (100 * assembly.receivedBytes / assembly.sizeBytes) / 100
+		}
+		// Two routes to a lost artifact take turns.
+		sizeBytes += download.deniedPassCount * protocol.MaxModelStepCount * downloader.plan.MaxSizeBytes
+	}
+	return route{downloads: []wire.Digest{digest}, sizeBytes: sizeBytes}
+}
+
+// advanceStep reads the inputs of step, which may be nil, while its aggregate arrives, and then applies it.
+func (downloader *Downloader) advanceStep(step *protocol.ModelStep) {
+	current := downloader.application
+	if current != nil && current.isRunning {
+		return
+	}
+	if step == nil {
+		downloader.application = nil
+		return
+	}
+	if current == nil || current.step.Encoding.Round != step.Encoding.Round || current.step.Model != step.Model {
+		current = &application{step: *step, inputs: map[wire.Digest][]byte{}}
+		downloader.application = current
+	}
+	isComplete := true
+	for _, digest := range []wire.Digest{step.Base, step.BaseState, step.Aggregate} {
+		data, isRead := current.inputs[digest]
+		isComplete = isComplete && (data != nil || digest == wire.Digest{})
+		if isRead || !downloader.Holder.Has(digest) {
+			continue
+		}
+		current.inputs[digest] = nil
+		downloader.Holder.Read(digest, func(data []byte) {
+			current.inputs[digest] = data
+			if data == nil {
+				delete(current.inputs, digest)
+			}
+			downloader.RequestUpdate(0)
+		})
+	}
+	if isComplete {
+		downloader.applyStep(current)
+	}
+}
+
+func (downloader *Downloader) applyStep(current *application) {
+	current.isRunning = true
+	step := &current.step
+	manifest := downloader.plan.Manifest
+	base := model.TrainingState{Model: current.inputs[step.Base], OptimizerState: current.inputs[step.BaseState]}
+	aggregate := current.inputs[step.Aggregate]
+	downloader.Host.Go(func() func() {
+		next, err := step.Apply(manifest, base, aggregate)
+		return func() {
+			downloader.application = nil
+			downloader.RequestUpdate(0)
+			if err != nil {
+				downloader.failedSteps[step.Aggregate] = true
+				downloader.Logger.Warn("the model is downloaded whole instead of computed", "cause", err)
+				return
+			}
+			downloader.storeArtifact(step.Model, next.Model)
+			if next.OptimizerState != nil {
+				downloader.storeArtifact(step.State, next.OptimizerState)
+			}
+		}
+	})
+}
