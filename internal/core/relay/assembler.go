@@ -176,7 +176,8 @@ func (assembler *Assembler) Update() {
 		return
 	}
 	now := assembler.Host.Now()
-	weight := min(now.Sub(assembler.sampledAt).Seconds()/assembler.TimeoutFactor.Scale(transfer.StallTimeout).Seconds(), 1)
+	memoryTime := assembler.TimeoutFactor.Scale(transfer.StallTimeout)
+	weight := min(now.Sub(assembler.sampledAt).Seconds()/memoryTime.Seconds(), 1)
 	assembler.sampledAt = now
 	assembler.fullShare *= 1 - weight
 	// The state of the downlink is the same for each peer.

@@ -13,7 +13,7 @@ import (
 
 // maxForwarderBytes bounds the fragments that a relay encodes or has queued. One validator gets a k-th of it, so f that
 // do not read cannot use it up.
-const maxForwarderBytes = 512 << 20
+const maxForwarderBytes = 1 << 30
 
 // Forwarder is a validator's role as a relay. It verifies nothing, and drops what exceeds its limits, because the
 // receivers check each fragment and the gateway replaces the missing ones.

@@ -23,7 +23,7 @@ const (
 	minGain = 1.25
 	// maxRelayedShardBytes bounds one shard of each relayed gateway, and so the memory of an Assembler.
 	maxRelayedShardBytes = 1 << 30
-	// maxForwardedShardCount bounds what a relay sends one validator in a round. It is within the quota of package pacing.
+	// maxForwardedShardCount bounds what a relay sends one validator in a round, within the quota of package pacing.
 	maxForwardedShardCount = 16
 
 	// usualPieceCount pieces leave 2% of a shard to be forwarded after the gateway's last byte.
@@ -55,7 +55,8 @@ func newPlan(context *round.Context) *plan {
 	planned.pieceCount = divideUp(planned.shardLength, planned.fragmentLength)
 	planned.assignRoles(context)
 	updateBytes := layout.RowCount * field.ElementSize * planned.shardLength
-	planned.budgetBytes = maxForwardedShardCount * updateBytes / max(len(planned.isRelayed), 1)
+	// The same limit holds for what all relays together send one validator for one hospital.
+	planned.budgetBytes = maxForwardedShardCount * updateBytes / max(len(planned.isRelayed), len(planned.relays), 1)
 	return planned
 }
 

@@ -41,7 +41,8 @@ type Sender struct {
 	usedBytes map[identity.ValidatorIndex]int
 	// nextRelay is an index into plan.relays, modulo its length.
 	nextRelay int
-	// hasFailed is set once the relays have cost a batch more than they could save.
+	// hasFailed is set once the relays have cost a batch more than they could save. All batches then go directly, so
+	// faulty relays delay the gateway by the time of one direct dispersal in all.
 	hasFailed bool
 }
 
@@ -103,7 +104,9 @@ func (sender *Sender) HashFragments(shards [][]uint32) [][]wire.Digest {
 }
 
 // Start replaces disperser.Start for the batch with digest. announcements is by validator index.
-func (sender *Sender) Start(owner Owner, digest wire.Digest, disperser *transfer.Disperser, announcements []wire.Message) {
+func (sender *Sender) Start(
+	owner Owner, digest wire.Digest, disperser *transfer.Disperser, announcements []wire.Message,
+) {
 	sender.owner = owner
 	if hospital := sender.Self.GetHospital(); sender.Round.Committee.HasValidator(hospital) {
 		announcements[hospital] = disperser.GetPart(int(hospital)) // It does not cross the slow link.
@@ -157,9 +160,10 @@ func (sender *Sender) updatePieces(batch *relayedBatch, now time.Time) (isDone b
 	return isDone
 }
 
-// isExpired reports whether the relays have had the time of a direct dispersal, or the deadline is near.
+// isExpired reports whether the relays have failed or have had the time of a direct dispersal, or the deadline is near.
 func (sender *Sender) isExpired(batch *relayedBatch) bool {
-	return !batch.expiresAt.IsZero() && sender.Host.Now().After(batch.expiresAt) || sender.isDeadlineNear(sender.owner)
+	isLate := !batch.expiresAt.IsZero() && sender.Host.Now().After(batch.expiresAt)
+	return isLate || sender.hasFailed || sender.isDeadlineNear(sender.owner)
 }
 
 func (sender *Sender) findBatch(digest wire.Digest) *relayedBatch {
@@ -211,7 +215,7 @@ func (sender *Sender) HandleReport(from identity.ValidatorIndex, report *protoco
 		}
 	}
 	// Each validator is sent its fragments once, so f of them cannot reach k shards by false reports.
-	sender.hasFailed = sender.hasFailed || batch.directBytes >= planned.rowCount*len(shard)
+	sender.hasFailed = sender.hasFailed || isUrgent || batch.directBytes >= planned.rowCount*len(shard)
 }
 
 // Close withdraws all that has not been sent, at the end of the round.

@@ -75,7 +75,6 @@ func TestFaultyRelaysCostNoCredit(t *testing.T) {
 				schedule.Hospitals[relayedHospital].UploadLeads = []time.Duration{lead}
 				addFault(schedule, relaySubmitTimeout-lead)
 				result := runSchedule(t, schedule)
-				t.Log(result.Counts)
 				// The simulator itself requires the receipt of each correct workstation of a correct hospital.
 				if result.Counts["relayed shards"] == 0 || result.Counts["receipts"] < 5 {
 					t.Errorf("counts are %v, expected relayed shards and at least 5 receipts", result.Counts)
@@ -87,6 +86,9 @@ func TestFaultyRelaysCostNoCredit(t *testing.T) {
 
 func TestGeneratedSchedulesWithRelays(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("the sweep is slow")
+	}
 	total := simulation.Counts{}
 	for seed := uint64(1); seed <= 6; seed++ {
 		schedule := simulation.GenerateMemberSchedule(seed, 4)
