@@ -25,6 +25,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | Entry | Superseded |
 |---|---|
 | [Sealing and delivering batches](sealing-rule.md) | |
+| [Relays for slow links](relays.md) | |
 | [The close bound and cumulative batches](close-bound.md) | |
 | [Deadlines and notices](deadline-notices.md) | The grace period, by [drained-gateways.md](drained-gateways.md) |
 | [A phase ends when the gateways are drained](drained-gateways.md) | |
