@@ -23,6 +23,9 @@ A shard's Merkle leaf covers the whole shard, so it cannot say which relay has l
 Instead the gateway sends each validator its usual header, with 32 bytes for each fragment, on its own authenticated connection. That is 62 KB for all of them.
 The custodian sees only shards that the gateway has announced, so slots, limits on invalid deliveries and acknowledgements did not change. Nothing is signed.
 
+A fragment with the wrong digest was first logged as an invalid message. Six of 150 simulated schedules then showed honest relays accused for a faulty gateway's pieces.
+Nobody can tell which of the two has lied, so the fragment is now dropped in silence.
+
 ### No detection of faults
 
 A gateway cannot tell a withheld fragment from one that waits for a full downlink, and in `foundation` ten downlinks are full for the whole phase.

@@ -51,8 +51,9 @@ func listMessageTypes() wire.MessageTypes {
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
-		wire.KindPiece:         {Decode: wire.DecodeAs[protocol.Piece], Limits: scalar, Body: shard, IsRelayed: true},
-		wire.KindFragment:      {Decode: wire.DecodeAs[protocol.Fragment], Limits: scalar, Body: shard, IsRelayed: true},
+
+		wire.KindPiece:    {Decode: wire.DecodeAs[protocol.Piece], Limits: scalar, Body: shard, IsRelayed: true},
+		wire.KindFragment: {Decode: wire.DecodeAs[protocol.Fragment], Limits: scalar, Body: shard, IsRelayed: true},
 
 		wire.KindEntries: {Decode: wire.DecodeAs[logstore.Excerpt], Limits: excerpt, IsSolicited: true},
 		wire.KindHistory: {Decode: wire.DecodeAs[catchup.History], Limits: epochs, IsSolicited: true},

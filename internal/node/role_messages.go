@@ -23,14 +23,15 @@ func (manager *roleManager) routeRoundMessage(key identity.PublicKey, message wi
 	case wire.KindShardDelivery:
 		delivery := wire.GetHeader[protocol.ShardDelivery](message)
 		// The custodian defers or drops a delivery for another phase.
-		if len(delivery.FragmentDigests) > 0 && delivery.Round == manager.state.Domain.Round && manager.state.Roster != nil {
+		isCurrent := delivery.Round == manager.state.Domain.Round && manager.state.Roster != nil
+		if len(delivery.FragmentDigests) > 0 && isCurrent {
 			return roles.assembler.HandleAnnouncement(from, delivery)
 		}
 		return roles.custodian.HandleShard(from, delivery, message.Body)
 	case wire.KindPiece:
 		return roles.forwarder.HandlePiece(from, wire.GetHeader[protocol.Piece](message), message.Body)
 	case wire.KindFragment:
-		return roles.assembler.HandleFragment(wire.GetHeader[protocol.Fragment](message), message.Body)
+		roles.assembler.HandleFragment(wire.GetHeader[protocol.Fragment](message), message.Body)
 	case wire.KindCheckInProbe, wire.KindShardProbe:
 		probe := wire.GetHeader[protocol.DeliveryProbe](message)
 		isAnswered := roles.assembler.HandleProbe(from, probe)

@@ -97,7 +97,8 @@ func (disperser *Disperser) StartWithAnnouncements(announcements []wire.Message)
 	for _, index := range disperser.assignPriorities() {
 		// A validator drops the fragments that precede their announcement.
 		message := announcements[index].WithTransfer(disperser.recipients[index].transfer)
-		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], message.WithPriority(wire.PriorityQuorum))
+		message = message.WithPriority(wire.PriorityQuorum)
+		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], message)
 	}
 }
 

@@ -95,27 +95,22 @@ func (assembler *Assembler) removeAssembly(removed *assembly) {
 	})
 }
 
-// HandleFragment takes a fragment from any sender.
-func (assembler *Assembler) HandleFragment(header *protocol.Fragment, fragment []byte) error {
+// HandleFragment takes a fragment from any sender. A wrong one is no error of that sender, because an honest relay
+// forwards whatever a faulty gateway has given it.
+func (assembler *Assembler) HandleFragment(header *protocol.Fragment, fragment []byte) {
 	planned := assembler.plan
 	index := header.Index
-	if index < 0 || index >= planned.pieceCount || len(fragment) != planned.getFragmentBytes(index) {
-		return fmt.Errorf("fragment %d with %d bytes is none of the %d of a shard",
-			index, len(fragment), planned.pieceCount)
-	}
 	partial := assembler.findAssembly(header.Gateway, header.Batch)
-	if partial == nil || partial.fragments[index] != nil {
-		return nil
-	}
-	if protocol.HashFragment(assembler.Round.Domain, fragment) != partial.delivery.FragmentDigests[index] {
-		return fmt.Errorf("fragment %d differs from the one that gateway %d has announced", index, header.Gateway)
+	isAwaited := partial != nil && index >= 0 && index < planned.pieceCount && partial.fragments[index] == nil
+	if !isAwaited || len(fragment) != planned.getFragmentBytes(index) ||
+		protocol.HashFragment(assembler.Round.Domain, fragment) != partial.delivery.FragmentDigests[index] {
+		return
 	}
 	partial.fragments[index] = fragment
 	partial.receivedBytes += len(fragment)
 	if partial.receivedBytes == field.ElementSize*planned.shardLength {
 		assembler.joinFragments(partial)
 	}
-	return nil
 }
 
 func (assembler *Assembler) joinFragments(complete *assembly) {

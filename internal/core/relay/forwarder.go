@@ -55,9 +55,10 @@ func (forwarder *Forwarder) HandlePiece(from identity.GatewayIndex, piece *proto
 		return fmt.Errorf("the approved link rates do not make this validator a relay of gateway %d", from)
 	case piece.Index < 0 || piece.Index >= planned.pieceCount ||
 		len(rows) != planned.rowCount*planned.getFragmentBytes(piece.Index):
-		return fmt.Errorf("piece %d with %d bytes is none of the %d of a batch", piece.Index, len(rows), planned.pieceCount)
+		return fmt.Errorf("piece %d with %d bytes is none of the %d of a batch",
+			piece.Index, len(rows), planned.pieceCount)
 	case forwarder.usedBytes[hospital]+len(rows) > planned.budgetBytes:
-		return fmt.Errorf("the pieces of hospital %d exceed %d bytes", hospital, planned.budgetBytes)
+		return nil // An honest gateway does not know what its standby or an earlier process has used.
 	}
 	forwarder.usedBytes[hospital] += len(rows)
 	layout := forwarder.Round.Layout
@@ -99,7 +100,8 @@ func (forwarder *Forwarder) countQueuedBytes() (totalBytes int, recipientBytes [
 
 func (forwarder *Forwarder) sendFragments(from identity.GatewayIndex, piece *protocol.Piece, fragments [][]uint32) {
 	_, recipientBytes := forwarder.countQueuedBytes()
-	header := wire.NewMessage(wire.KindFragment, protocol.Fragment{Gateway: from, Batch: piece.Batch, Index: piece.Index})
+	header := protocol.Fragment{Gateway: from, Batch: piece.Batch, Index: piece.Index}
+	message := wire.NewMessage(wire.KindFragment, header)
 	for index, key := range forwarder.Round.Committee.Keys {
 		body := field.AsBytes(fragments[index])
 		hasRoom := recipientBytes[index]+len(body) <= maxForwarderBytes/forwarder.plan.rowCount
@@ -113,7 +115,7 @@ func (forwarder *Forwarder) sendFragments(from identity.GatewayIndex, piece *pro
 		}
 		queued := queuedFragment{batch: piece.Batch, recipient: index, sizeBytes: len(body), transfer: &wire.Transfer{}}
 		forwarder.queued = append(forwarder.queued, queued)
-		forwarder.Host.Send(key, header.WithBody(body).WithPriority(priority).WithTransfer(queued.transfer))
+		forwarder.Host.Send(key, message.WithBody(body).WithPriority(priority).WithTransfer(queued.transfer))
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package relay lets a gateway on a slow link send the sum of a batch once, instead of a shard for each validator.
 //
-// The gateway's Sender cuts the k rows into pieces, which are ranges of columns, and spreads them over the relays, which
-// are the fastest validators. A relay's Forwarder extends a piece to n fragments, and sends each validator its own. That
-// validator's Assembler joins the fragments to the shard, which is then verified and acknowledged like any other.
+// The gateway's Sender cuts the k rows into pieces, which are ranges of columns, and spreads them over the relays,
+// which are the fastest validators. A relay's Forwarder extends a piece to n fragments, and sends each validator its
+// own. That validator's Assembler joins them to the shard, which is then verified and acknowledged like any other.
 //
 // The gateway itself sends each validator the manifest and the digests of its fragments. So a relay can only withhold
 // a fragment, which the gateway then sends directly. journal/relays.md has the reasons and the measurements.

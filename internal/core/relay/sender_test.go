@@ -124,7 +124,8 @@ func TestRelaysAreGivenUpByTheDeadlineOrAfterTheTimeOfADirectDispersal(t *testin
 				t.Fatalf("%+v: the relays are given up after %v", times, test.Clock.Elapsed)
 			}
 			for _, message := range test.sent {
-				message.RecordSent(int(float64(test.sendRate) * tickInterval.Seconds() / (rateDivisor * windowPieceCount)))
+				tickBytes := int(float64(test.sendRate) * tickInterval.Seconds())
+				message.RecordSent(tickBytes / (rateDivisor * windowPieceCount))
 			}
 			test.Clock.RunFor(tickInterval)
 		}
