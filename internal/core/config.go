@@ -46,6 +46,8 @@ type Config struct {
 	// Spool, if not nil, takes the updates with which a round would need more memory than WorkingSetBytes.
 	Spool           gateway.Spool
 	WorkingSetBytes int64
+	// ShardMemoryBytes, if not 0, replaces the default of the memory beyond which a validator keeps shards on its disk.
+	ShardMemoryBytes int
 	// IsFirstStartForbidden makes an empty Store mean lost data: the validator then does not begin the ledger.
 	IsFirstStartForbidden bool
 	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.

@@ -7,18 +7,22 @@ import (
 	"tavora.example/fedledger/internal/secagg/field"
 )
 
+// DefaultShardMemoryBytes is the default of Config.ShardMemoryBytes.
+const DefaultShardMemoryBytes = 256 << 20
+
 // estimateRoundBytes returns the memory for a round apart from the updates: the batch's sum, its shards, the aggregate
 // and the models; and each workstation's check-in and entries, of which a light gateway has only its hospital's.
 func estimateRoundBytes(context *round.Context, gateway identity.GatewayIndex) int64 {
 	const vectorCount, bytesPerWorkstation = 6, 8 << 10
 	workstationCount := len(context.Membership.Workstations)
-	// A validator holds a shard of the head of each member's chain.
+	// A validator holds a shard of the head of each member's chain. Those above 1 MiB move to the disk.
 	shardCount := len(context.Membership.Hospitals) - len(context.Committee.Keys)
 	if context.Committee.IsLightGateway(gateway) {
 		shardCount = 0
 		workstationCount = context.Directory.GetEligibleCounts()[gateway.GetHospital()]
 	}
 	shardBytes := int64(shardCount) * getVectorBytes(context) / int64(context.Committee.GetThreshold())
+	shardBytes = min(shardBytes, max(DefaultShardMemoryBytes, int64(shardCount)<<20))
 	return vectorCount*getVectorBytes(context) + int64(workstationCount)*bytesPerWorkstation + shardBytes
 }
 

@@ -103,6 +103,7 @@ func (manager *roleManager) startRoles() {
 
 		ApproveRelease:       manager.releases.approveRelease,
 		MeasureFreeDiskBytes: manager.MeasureFreeDiskBytes,
+		ShardMemoryBytes:     manager.ShardMemoryBytes,
 	})
 	relayConfig := relay.Config{
 		Host: manager.Host, TimeoutFactor: manager.TimeoutFactor, Round: state.Context,

@@ -1,6 +1,6 @@
 // Package aggregator derives a round's aggregate and next model from its finalized batches and recovery messages.
 //
-// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go, sum_digests.go), the masked
+// Three lines of work overlap and then meet: the sum of this validator's shards (shards.go, running_sum.go), the masked
 // sum decoded from the shard sums (blocks.go, decode.go), and the masks (unmask.go, expansion.go). Validators divide
 // the columns of the code into stripes (stripes.go, quota.go), and exchange the unmasked ones (stripe_exchange.go).
 package aggregator

@@ -8,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -23,7 +22,7 @@ type shardSummer struct {
 	lastBatchAt time.Time
 	// isEarlySumDue is set from the first attempt to send an early sum until the next batch.
 	isEarlySumDue bool
-	isAdding      bool
+	running       runningSum
 	// sent is the last of sentCount broadcast sums, or nil.
 	sent      *sentSum
 	sentCount int
@@ -36,8 +35,10 @@ type headShard struct {
 	isDeclined bool
 	// isRepairing is never cleared, so that a gateway cannot restart a repair with an invalid delivery.
 	isRepairing bool
-	// shard is set once it is stored or repaired.
+	// shard is set once it is repaired, or stored by a custodian that keeps all in memory.
 	shard []uint32
+	// isAdded is set once the running sum or its worker has the shard.
+	isAdded bool
 }
 
 func (aggregator *Aggregator) newFetcher() *repair.Fetcher {
@@ -60,11 +61,11 @@ func (aggregator *Aggregator) updateShardSum() {
 	aggregator.updateHeads()
 	var repairs []*round.Batch
 	for _, head := range summer.heads {
-		if head.shard == nil {
+		if head.shard == nil && !aggregator.Custodian.KeepsShardsOnDisk() {
 			head.shard = aggregator.Custodian.FindShard(head.batch.Digest)
 		}
 		switch {
-		case head.shard != nil || !isNeeded:
+		case head.isAdded || !isNeeded || aggregator.getShardReader(head) != nil:
 			aggregator.declineDelivery(head)
 		case head.isRepairing || aggregator.updateDelivery(head):
 			head.isRepairing = true
@@ -75,11 +76,12 @@ func (aggregator *Aggregator) updateShardSum() {
 	switch {
 	case !isNeeded:
 		summer.cancelSentSum()
-	case aggregator.closure == nil:
-	case aggregator.hasSentSum():
+		summer.running.vector = nil
+	case aggregator.closure != nil && aggregator.hasSentSum():
 		aggregator.announceSum()
-	default:
-		aggregator.addAndBroadcastShards()
+	// Shards that stay in memory are added only at the end, when most have been superseded.
+	case aggregator.closure != nil || aggregator.Custodian.KeepsShardsOnDisk():
+		aggregator.updateRunningSum(aggregator.closure != nil)
 	}
 }
 
@@ -103,6 +105,9 @@ func (aggregator *Aggregator) updateHeads() {
 		summer.isEarlySumDue = false
 		summer.lastBatchAt = aggregator.Host.Now()
 		summer.heads = slices.DeleteFunc(summer.heads, func(head *headShard) bool {
+			if head.batch.Digest == parent && head.isAdded {
+				summer.running.superseded = append(summer.running.superseded, head)
+			}
 			return head.batch.Digest == parent
 		})
 		// The earlier heads have waited behind this batch, so that time does not count against their gateways.
@@ -135,7 +140,7 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 	})
 	if len(busyKeys) <= maxBusyCount {
 		summer.isEarlySumDue = true
-		aggregator.addAndBroadcastShards()
+		aggregator.updateRunningSum(true)
 	}
 }
 
@@ -143,35 +148,6 @@ func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
 func (aggregator *Aggregator) computeDispersalTime() time.Duration {
 	sizeBytes := len(aggregator.State.Committee.Keys) * aggregator.getShardSize()
 	return aggregator.TimeoutFactor.Scale(transfer.StallTimeout) + transfer.ComputeLinkTime(aggregator.Host, sizeBytes)
-}
-
-// addAndBroadcastShards does nothing while a shard is missing or a worker is adding them.
-func (aggregator *Aggregator) addAndBroadcastShards() {
-	summer := &aggregator.ownSum
-	var shards [][]uint32
-	for _, head := range summer.heads {
-		if head.shard == nil {
-			return
-		}
-		shards = append(shards, head.shard)
-	}
-	if summer.isAdding || len(shards) == 0 {
-		return
-	}
-	summer.isAdding = true
-	batchCount := summer.seenCount
-	aggregator.runWork(func() func() {
-		sum := make([]uint32, aggregator.getColumn(getMaxQuotaEnd(len(aggregator.stripes))))
-		field.SumVectors(sum[:aggregator.shardLength], shards)
-		copy(sum[aggregator.shardLength:], sum)
-		return func() {
-			summer.isAdding = false
-			// A batch that was finalized meanwhile has made the sum obsolete.
-			if batchCount == len(aggregator.State.Batches) {
-				aggregator.broadcastShardSum(sum)
-			}
-		}
-	})
 }
 
 // updateDelivery reports whether the gateway of head has stopped sending the shard. A repair costs k times the bytes.

@@ -12,8 +12,12 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// announcementLinkShare is the inverse of the share of the link that the repeated digests of a sum may take.
-const announcementLinkShare = 64
+// On a slow link, the repeated digests of a sum with many stripes take 1/announcementLinkShare of it, or are
+// maxAnnouncementInterval apart.
+const (
+	announcementLinkShare   = 64
+	maxAnnouncementInterval = 4 * transfer.StallTimeout
+)
 
 // sentSum is this validator's announced sum of its shards after the first batchCount batches.
 type sentSum struct {
@@ -70,8 +74,10 @@ func (aggregator *Aggregator) announceSum() {
 	if sent == nil || sent.announcement.Header == nil || now.Before(sent.repeatAt) {
 		return
 	}
-	linkTime := transfer.ComputeLinkTime(aggregator.Host, announcementLinkShare*len(keys)*sent.announcement.GetSize())
-	sent.repeatAt = now.Add(aggregator.TimeoutFactor.Scale(max(transfer.StallTimeout, linkTime)))
+	furtherDigestBytes := (len(aggregator.stripes) - 1) * len(wire.Digest{})
+	interval := transfer.ComputeLinkTime(aggregator.Host, announcementLinkShare*len(keys)*furtherDigestBytes)
+	interval = min(max(interval, transfer.StallTimeout), maxAnnouncementInterval)
+	sent.repeatAt = now.Add(aggregator.TimeoutFactor.Scale(interval))
 	for _, key := range keys {
 		aggregator.Host.Send(key, sent.announcement)
 	}

@@ -22,6 +22,9 @@ func (custodian *Custodian) updateBatches() {
 	custodian.liveBatches = slices.DeleteFunc(custodian.liveBatches, func(held *storedDelivery) bool {
 		return held.isReleased || custodian.deliveries[held.subject] != held
 	})
+	if custodian.keepsShardsOnDisk {
+		custodian.evictOldShards()
+	}
 	custodian.limitMemberShards()
 }
 
@@ -33,7 +36,7 @@ func (custodian *Custodian) updateBatch(held *storedDelivery) {
 	switch {
 	case held.isUnacceptable || status == round.BatchSuperseded:
 		held.releaseShard()
-	case held.unverified == nil && status == round.BatchHead:
+	case held.unverified == nil && status == round.BatchHead && held.stored != nil && !held.stored.hasOwnSegment:
 		custodian.restoreShard(held)
 	case held.unverified == nil:
 	case status != round.BatchHead && held.lacksEvidence():

@@ -37,9 +37,11 @@ type Config struct {
 	ApproveRelease func(closure *round.Closure) (saveRelease func(), isApproved bool)
 	// MeasureFreeDiskBytes is nil for a Store without a size.
 	MeasureFreeDiskBytes func() (uint64, error)
+	// ShardMemoryBytes, or core.DefaultShardMemoryBytes if it is 0, decides KeepsShardsOnDisk.
+	ShardMemoryBytes int
 }
 
-// Custodian holds the shares and shards of one round, in memory and on the disk.
+// Custodian holds the shares and shards of one round, on the disk and, if they fit, in memory.
 type Custodian struct {
 	Config
 	deliveries map[wire.Digest]*storedDelivery
@@ -56,6 +58,9 @@ type Custodian struct {
 	unsynced  []*record
 	isSyncing bool
 	isClosed  bool
+	// diskAnswers is used only if keepsShardsOnDisk.
+	keepsShardsOnDisk bool
+	diskAnswers       map[identity.GatewayIndex][]*diskAnswer
 }
 
 // storedDelivery is one delivery. stored is nil until it is verified and synced.
@@ -85,6 +90,9 @@ func New(config Config) *Custodian {
 		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
 	}
 	custodian.deliveredCounts = map[identity.GatewayIndex]int{}
+	custodian.diskAnswers = map[identity.GatewayIndex][]*diskAnswer{}
+	hospitalCount := len(config.State.Membership.Hospitals)
+	custodian.keepsShardsOnDisk = custodian.countMemoryShards() < min(hospitalCount, memberPoolShardCount)
 	hasBlob := map[string]bool{}
 	for _, name := range config.Store.ListBlobs(BlobDirectory) {
 		hasBlob[BlobDirectory+"/"+name] = true
@@ -94,6 +102,7 @@ func New(config Config) *Custodian {
 		custodian.deliveries[stored.Subject] = held
 		if stored.Manifest != nil {
 			held.commitment = &stored.Manifest.Commitment
+			stored.hasOwnSegment = stored.hasOwnSegment && custodian.keepsShardsOnDisk
 			custodian.detachShard(held, hasBlob[custodian.formatSpillName(held)])
 			custodian.liveBatches = append(custodian.liveBatches, held)
 		}
@@ -155,6 +164,7 @@ func (custodian *Custodian) verifyAndStore(held *storedDelivery, verify func() (
 		verified.Subject = subject
 		verified.Account = account
 		verified.ShardSizeBytes = len(verified.shard)
+		verified.hasOwnSegment = custodian.keepsShardsOnDisk && verified.Manifest != nil
 		return func() {
 			custodian.unsynced = append(custodian.unsynced, verified)
 			custodian.syncRecords()
@@ -170,10 +180,10 @@ func (custodian *Custodian) syncRecords() {
 	}
 	custodian.isSyncing, custodian.unsynced = true, nil
 	custodian.Host.Go(func() func() {
-		name := writeSegment(custodian.Store, custodian.State.Domain.Round, records)
+		names := writeSegments(custodian.Store, custodian.State.Domain.Round, records)
 		return func() {
 			if custodian.isClosed {
-				custodian.deleteLateBlob(name)
+				custodian.deleteLateBlobs(names...)
 				return
 			}
 			custodian.isSyncing = false
@@ -189,10 +199,12 @@ func (custodian *Custodian) syncRecords() {
 	})
 }
 
-// deleteLateBlob deletes a blob that may have reached the disk after the deletion at the end of the round.
-func (custodian *Custodian) deleteLateBlob(name string) {
+// deleteLateBlobs deletes blobs that may have reached the disk after the deletion at the end of the round.
+func (custodian *Custodian) deleteLateBlobs(names ...string) {
 	custodian.Host.Go(func() func() {
-		custodian.Store.DeleteBlob(name)
+		for _, name := range names {
+			custodian.Store.DeleteBlob(name)
+		}
 		return nil
 	})
 }

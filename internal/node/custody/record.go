@@ -42,6 +42,8 @@ type record struct {
 	Proof          merkle.Proof            `cbor:",omitempty"`
 	ShardSizeBytes int                     `cbor:",omitempty"`
 	shard          []byte
+	// hasOwnSegment is set if the shard can be read without any other.
+	hasOwnSegment bool
 	// evidence is set only until the verification starts.
 	evidence *layerproof.BatchEvidence
 }
@@ -52,6 +54,22 @@ type storedShares struct {
 	CheckIn      wire.Digest
 	MaskKey      escrow.Scalar
 	SelfMaskSeed escrow.Scalar
+}
+
+// writeSegments writes a segment for each record that hasOwnSegment, and one for all others.
+func writeSegments(blobs store.Store, round uint64, records []*record) (names []string) {
+	var shared []*record
+	for _, verified := range records {
+		if verified.hasOwnSegment {
+			names = append(names, writeSegment(blobs, round, []*record{verified}))
+		} else {
+			shared = append(shared, verified)
+		}
+	}
+	if len(shared) > 0 {
+		names = append(names, writeSegment(blobs, round, shared))
+	}
+	return names
 }
 
 func writeSegment(blobs store.Store, round uint64, records []*record) (name string) {
@@ -99,6 +117,7 @@ func visitRecords(blobs store.Store, round uint64, visit func(*record)) {
 		}
 		for _, stored := range *segment {
 			stored.shard, data = data[:stored.ShardSizeBytes], data[stored.ShardSizeBytes:]
+			stored.hasOwnSegment = len(*segment) == 1
 			visit(stored)
 		}
 	}

@@ -3,8 +3,10 @@ package custody
 import (
 	"testing"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -22,7 +24,8 @@ func TestRestartLeavesSpilledShardsOnTheDisk(t *testing.T) {
 	}
 	writeSegment(disk, 0, records)
 	disk.WriteBlob(formatBlobName(0, spilled)+spillSuffix, make([]byte, shardBytes))
-	custodian := New(Config{Store: disk, State: &round.State{Context: &round.Context{}}})
+	context := &round.Context{Membership: &membership.Membership{}, Layout: dispersal.NewLayout(shardBytes/4, 1)}
+	custodian := New(Config{Store: disk, State: &round.State{Context: context}})
 	if !custodian.IsHeld(spilled) || custodian.FindShard(spilled) != nil {
 		t.Error("the spilled shard is in memory or lost, expected it on the disk")
 	}

@@ -103,7 +103,8 @@ func (custodian *Custodian) IsVerifyingShardSince(start time.Time) bool {
 	})
 }
 
-// FindShard returns this validator's verified and synced shard of batch, or nil. The caller must not modify it.
+// FindShard returns this validator's verified and synced shard of batch, or nil if that is not in memory. The
+// caller must not modify it.
 func (custodian *Custodian) FindShard(batch wire.Digest) []uint32 {
 	if held := custodian.deliveries[batch]; held != nil && held.stored != nil && len(held.stored.shard) > 0 {
 		return field.AsVector[uint32](held.stored.shard)
@@ -119,17 +120,23 @@ func (custodian *Custodian) HandleShardRequest(from identity.GatewayIndex, reque
 	response := protocol.ShardReference{Round: request.Round, Batch: request.Batch}
 	shard := custodian.FindShard(request.Batch)
 	isLight := custodian.State.Committee.IsLightGateway(from)
-	if shard != nil && isLight && custodian.deliveries[request.Batch].account.Gateway != from {
+	held := custodian.deliveries[request.Batch]
+	hasOwnSegment := held != nil && held.stored != nil && held.stored.hasOwnSegment && !held.isReleased
+	if (shard != nil || hasOwnSegment) && isLight && held.account.Gateway != from {
 		return // A light gateway needs only the head of its own chain, after a restart.
 	}
+	if hasOwnSegment {
+		custodian.serveStoredShard(from, held)
+		return
+	}
 	if shard != nil {
-		response.Proof = custodian.deliveries[request.Batch].stored.Proof
+		response.Proof = held.stored.Proof
 	}
 	message := wire.NewMessage(wire.KindShardResponse, response)
 	if shard != nil {
 		message = message.WithBody(field.AsBytes(shard)).WithPriority(custodian.chargeRepair(from, request.Batch))
 	}
-	if held := custodian.deliveries[request.Batch]; shard != nil && isLight {
+	if shard != nil && isLight {
 		held.lightAnswers = cmp.Or(held.lightAnswers, &wire.Transfer{})
 		message = message.WithTransfer(held.lightAnswers)
 	}

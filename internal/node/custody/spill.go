@@ -75,7 +75,7 @@ func (custodian *Custodian) detachShard(held *storedDelivery, isSpilled bool) {
 	switch status := round.GetBatchStatus(custodian.State, held.subject, held.commitment); {
 	case status == round.BatchUnacceptable || status == round.BatchSuperseded:
 		held.releaseShard()
-	case isSpilled:
+	case isSpilled || held.stored.hasOwnSegment:
 		held.spill = spillDone
 		held.setShard(nil)
 	default:
@@ -85,6 +85,10 @@ func (custodian *Custodian) detachShard(held *storedDelivery, isSpilled bool) {
 
 // spillShard writes the shard again, because reading it from its segment would load all others of that segment too.
 func (custodian *Custodian) spillShard(held *storedDelivery) {
+	if held.stored.hasOwnSegment {
+		custodian.EvictShard(held.subject)
+		return
+	}
 	held.spill = spillBusy
 	shard := held.stored.shard
 	name := custodian.formatSpillName(held)
@@ -92,7 +96,7 @@ func (custodian *Custodian) spillShard(held *storedDelivery) {
 		custodian.Store.WriteBlob(name, shard)
 		return func() {
 			if custodian.isClosed {
-				custodian.deleteLateBlob(name)
+				custodian.deleteLateBlobs(name)
 				return
 			}
 			held.spill = spillDone
@@ -108,15 +112,18 @@ func (custodian *Custodian) restoreShard(held *storedDelivery) {
 		return
 	}
 	held.spill = spillBusy
-	name := custodian.formatSpillName(held)
+	name, sizeBytes := custodian.formatSpillName(held), held.stored.ShardSizeBytes
+	if held.stored.hasOwnSegment {
+		name = formatBlobName(custodian.State.Domain.Round, held.subject)
+	}
 	custodian.Host.Go(func() func() {
-		shard, isFound := custodian.Store.ReadBlob(name)
+		data, isFound := custodian.Store.ReadBlob(name)
 		return func() {
 			held.spill = spillNone
 			if !isFound {
-				delete(custodian.deliveries, held.subject) // The shard is then repaired like any that is missing.
+				custodian.ForgetShard(held.subject)
 			} else if !held.isReleased {
-				held.setShard(shard)
+				held.setShard(data[:sizeBytes])
 			}
 			custodian.updateBatches()
 			custodian.OnStored()

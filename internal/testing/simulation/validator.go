@@ -108,6 +108,10 @@ func (validator *validator) start() {
 	if validator.index%2 == 1 {
 		config.Spool = &memoryspool.Spool{}
 	}
+	// Every third validator has no memory for shards, and reads them from its disk.
+	if validator.index%3 == 2 {
+		config.ShardMemoryBytes = 1
+	}
 	// Twins would replace each other's share keys without end.
 	if !validator.hospital.IsTwin {
 		config.ShareKeyStore, config.ShareKeyLifetime = validator, world.schedule.ShareKeyLifetime
