@@ -142,12 +142,11 @@ func (cluster *cluster) listOrder() []string { return cluster.listSpreadOrder(0,
 
 // listUploadOrder is like listOrder for the uploads of a workstation of hospital 0.
 func (cluster *cluster) listUploadOrder(id int) []string {
-	return cluster.listOrderAt(uint16(id), cluster.getUploadSpread())
+	return cluster.listOrderAt(uint16(id/len(cluster.Genesis.Membership.Hospitals)), uploadSpread)
 }
 
-func (cluster *cluster) getUploadSpread() int {
-	return failover.ComputeUploadSpread(cluster.Genesis.Membership.Hospitals[0].Quota)
-}
+// uploadSpread is that of the tests' small hospitals.
+var uploadSpread = failover.ComputeUploadSpread(1)
 
 func (cluster *cluster) listSpreadOrder(id, spread int) []string {
 	return cluster.listOrderAt(binary.LittleEndian.Uint16(cluster.Genesis.Membership.Workstations[id].Key[:]), spread)

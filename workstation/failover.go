@@ -56,8 +56,6 @@ func (client *Client) getTopology() failover.Topology {
 
 func (client *Client) startOperation(options operation) *operationDriver {
 	driver := &operationDriver{operation: options, client: client, lastFailure: errors.New("no validator has answered")}
-	client.pool.mutex.Lock()
-	defer client.pool.mutex.Unlock()
 	key := client.key.GetPublicKey()
 	request := failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, PhaseEnd: options.phaseEnd, Spread: options.spread,
@@ -65,12 +63,16 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	}
 	if round := options.uploadRound; round != nil {
 		request.SetUploadTimes(&round.opening.Opening, round.enrollment.Hospital)
-		// Workstations that were enrolled together have consecutive IDs, which fill the gateways evenly.
-		request.Position = uint16(round.enrollment.ID)
+		// Consecutive ranks fill the gateways evenly.
+		rank, colleagueCount := round.participation.GetHospitalRank()
+		request.Position = uint16(rank)
+		request.Spread = failover.ComputeUploadSpread(colleagueCount)
 	}
 	if round := options.checkInRound; round != nil {
 		request.SetCheckInTimes(&round.opening.Opening, round.enrollment.Hospital)
 	}
+	client.pool.mutex.Lock()
+	defer client.pool.mutex.Unlock()
 	driver.state = client.pool.machine.StartOperation(request)
 	return driver
 }

@@ -39,7 +39,7 @@ func TestHospitalSharesItsGatewaysAfterOneSilenceTimeout(t *testing.T) {
 			// The next gateways are slower than all later ones.
 			cluster.setBehavior(restrictTo(editResponse(func(*protocol.Response) {
 				time.Sleep(400 * time.Millisecond)
-			}), protocol.GetStatus), order[19:19+cluster.getUploadSpread()]...)
+			}), protocol.GetStatus), order[19:19+uploadSpread]...)
 			start := time.Now()
 			var submitting sync.WaitGroup
 			for _, round := range rounds {

@@ -37,7 +37,6 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 	bounds := membership.NewDrainBounds(opening.Hospitals, settings, opening.GetVectorLength())
 	own := &opening.Hospitals[membership.FindHospital(opening.Hospitals, hospital)]
 	request.hospitals = opening.Hospitals
-	request.Spread = ComputeUploadSpread(own.Quota)
 	request.GracePeriod = time.Duration(settings.GracePeriod)
 	request.CheckInTimeout = time.Duration(settings.CheckInTimeout)
 	request.DeliveryTime = bounds.GetDeliveryTime(own)

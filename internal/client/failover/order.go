@@ -95,13 +95,13 @@ func preferFastLinks(order []Gateway, hospitals []membership.Hospital) {
 // DownloadSpread is a Request.Spread that uses all validators, because a download needs no chain.
 const DownloadSpread = math.MaxInt
 
-// ComputeUploadSpread returns the Request.Spread of the uploads of a hospital with quota workstations. With a wide
-// spread, no gateway gets more than one hospital's bytes when f fail. But each gateway disperses a batch of its own,
-// which costs as much as three uploads (journal/silent-validators.md).
-func ComputeUploadSpread(quota int) int {
+// ComputeUploadSpread returns the Request.Spread of the uploads of a hospital with workstationCount on the roster. With
+// a wide spread, no gateway gets more than one hospital's bytes when f fail. But each gateway disperses a batch of its
+// own, which costs as much as three uploads (journal/silent-validators.md).
+func ComputeUploadSpread(workstationCount int) int {
 	// minSpread keeps the hospital's link busy beside one slow path.
 	const minSpread, maxSpread, minUploadsPerGateway = 3, 8, 5
-	return min(max(minSpread, quota/minUploadsPerGateway), maxSpread)
+	return min(max(minSpread, workstationCount/minUploadsPerGateway), maxSpread)
 }
 
 // SpreadOrder deals order into spread lists and joins them, starting with the list of the workstation at position.

@@ -45,6 +45,8 @@ type Participation struct {
 	// secrets is nil before the check-in and after masking.
 	secrets *escrow.Secrets
 	roster  *verifiedRoster
+	// rank and colleagueCount are the result of GetHospitalRank, which is needed after the roster has been released.
+	rank, colleagueCount int
 }
 
 type verifiedRoster struct {
@@ -153,6 +155,8 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	if position < 0 || !bytes.Equal(roster.GetLayerKeys(position), layerKeys) {
 		return nil, model.Weight{}, ErrNotOnRoster
 	}
+	participation.rank = participation.countColleagues(roster.Members[:position])
+	participation.colleagueCount = participation.countColleagues(roster.Members)
 	weight := roster.GetWeight(position, participation.checkIn.CheckIn.SampleCount)
 	encoding := participation.opening.GetEncoding(roster)
 	participation.roster = &verifiedRoster{
@@ -161,6 +165,15 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 		budgets:  participation.opening.Manifest.NewBudgets(encoding),
 	}
 	return entry, weight, nil
+}
+
+func (participation *Participation) countColleagues(members []mask.Member) (count int) {
+	for _, member := range members {
+		if member.Hospital == participation.hospital {
+			count++
+		}
+	}
+	return count
 }
 
 func validateRoster(roster *protocol.Roster, opening *Opening) error {
@@ -214,6 +227,13 @@ func (participation *Participation) GetBudget() uint64 {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
 	return participation.roster.getBudget()
+}
+
+// GetHospitalRank returns the index of the workstation among the colleagueCount that its hospital has on the roster.
+func (participation *Participation) GetHospitalRank() (rank, colleagueCount int) {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.rank, participation.colleagueCount
 }
 
 // GetCoordinateLimit returns an absolute value that all coordinates may have within GetBudget.

@@ -71,6 +71,7 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 	}
 	if options.uploadOpening != nil {
 		request.SetUploadTimes(options.uploadOpening, workstation.home.name)
+		request.Spread = failover.ComputeUploadSpread(workstation.home.hospital.WorkstationCount)
 	}
 	if options.isCheckIn {
 		members := &caller.genesis.Membership
