@@ -78,7 +78,9 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
 | [A trainer's views, signals and processes, and a model's ties, dtypes and shards](trainer-views-signals-and-ties.md) | |
 | [Failover](failover.md) | The standby that followed the ledger, by [light-gateway.md](light-gateway.md); a chain for each remote hospital, by [remote-chain.md](remote-chain.md) |
-| [One remote chain for each validator](remote-chain.md) | |
+| [One remote chain for each validator](remote-chain.md) | The order by link rates, by [silent-validators.md](silent-validators.md) |
+| [A round with a third of the validators silent](silent-validators.md) | |
+| [A workstation as the standby](workstation-standby.md) | |
 | [Split batches of a heavy hospital](split-batches.md) | |
 | [When a model is downloaded a second time](model-downloads.md) | |
 | [The light gateway](light-gateway.md) | Its own sessions, by [one-session-type.md](one-session-type.md) |

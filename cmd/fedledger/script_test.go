@@ -28,7 +28,8 @@ var removedKeyError = regexp.MustCompile(`validators refuse this workstation`)
 
 // TestMain makes the test binary the fedledger command when a script calls it by that name.
 func TestMain(m *testing.M) {
-	if filepath.Base(os.Args[0]) == "fedledger" {
+	// An agent starts its standby gateway by the path of the executable, not by that of its link.
+	if filepath.Base(os.Args[0]) == "fedledger" || len(os.Args) > 1 && os.Args[1] == "gateway" {
 		main()
 	}
 	os.Exit(m.Run())

@@ -21,6 +21,8 @@ import (
 
 func TestStandbyCommands(t *testing.T) { runStorageScript(t, "standby.sh") }
 
+func TestWorkstationServesAsTheStandby(t *testing.T) { runStorageScript(t, "workstation_standby.sh") }
+
 // startStandbyCluster runs five hospitals of one workstation. Hospital 0 has a standby gateway.
 func startStandbyCluster(
 	t *testing.T, changes ...func(*localcluster.Consortium),

@@ -96,6 +96,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer agent.trainer.close()
+	defer startStandbySupervisor(ctx, options, agent.logger)()
 	agent.loadHeldUpdate()
 	defer agent.saveHeldUpdate()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {

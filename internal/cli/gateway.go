@@ -16,7 +16,7 @@ import (
 func newGatewayCommand() *cobra.Command {
 	return newGroupCommand("gateway", "Operate a hospital's standby gateway, which serves while its validator is down",
 		newGatewayInitCommand(), newRunCommand("gateway"), newValidatorStatusCommand(),
-		newGatewayEnrollCommand(), newGatewayRevokeCommand())
+		newGatewayEnrollCommand(), newGatewayInviteCommand(), newGatewayRevokeCommand())
 }
 
 func newGatewayInitCommand() *cobra.Command {

@@ -31,9 +31,7 @@ It never replaces the key of an enrolled workstation.`,
 	}
 	flags := command.Flags()
 	maxSampleCount := flags.Uint32("max-sample-count", 0, "the most samples that each workstation may claim in a round")
-	listenAddress := flags.String("listen-address", ":7401", "local host:port on which this command listens")
-	address := flags.String("address", "",
-		"host:port that workstations dial (default: the hospital's host on the ledger, with the listening port)")
+	listen := addInvitationFlags(command)
 	restoredKeys := addRestoreKeyFlag(command)
 	requireFlags(command, "max-sample-count")
 	return configureOperatorCommand(command, func(
@@ -45,21 +43,11 @@ It never replaces the key of an enrolled workstation.`,
 		if err != nil {
 			return nil, err
 		}
-		listener, err := net.Listen("tcp", *listenAddress)
-		if err != nil {
-			return nil, fmt.Errorf("--listen-address: %w", err)
-		}
-		defer func() { _ = listener.Close() }()
-		host, _, _ := net.SplitHostPort(hospital.Address)
-		_, port, _ := net.SplitHostPort(listener.Addr().String())
-		dialedAddress := cmp.Or(*address, net.JoinHostPort(host, port))
-		if err := config.CheckDialedAddress(dialedAddress); err != nil {
-			return nil, fmt.Errorf("--address: %w", err)
-		}
-		created, err := server.CreateInvitation(dialedAddress)
+		listener, created, err := listen(server, hospital)
 		if err != nil {
 			return nil, err
 		}
+		defer func() { _ = listener.Close() }()
 		if err := acceptOnJoining(ctx, command, client); err != nil {
 			return nil, err
 		}
@@ -69,6 +57,51 @@ It never replaces the key of an enrolled workstation.`,
 		}
 		return summarizeInvitation(ctx, client, server.Names)
 	})
+}
+
+// invitationListener opens the listener of server, and creates the invitation with which a workstation reaches it.
+type invitationListener func(*invitation.Server, *membership.Hospital) (net.Listener, invitation.Invitation, error)
+
+func addInvitationFlags(command *cobra.Command) invitationListener {
+	flags := command.Flags()
+	listenAddress := flags.String("listen-address", ":7401", "local host:port on which this command listens")
+	address := flags.String("address", "",
+		"host:port at which workstations dial this command (default: the hospital's host on the ledger)")
+	return func(server *invitation.Server, hospital *membership.Hospital) (net.Listener, invitation.Invitation, error) {
+		listener, err := net.Listen("tcp", *listenAddress)
+		if err != nil {
+			return nil, invitation.Invitation{}, fmt.Errorf("--listen-address: %w", err)
+		}
+		host, _, _ := net.SplitHostPort(hospital.Address)
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		dialedAddress := cmp.Or(*address, net.JoinHostPort(host, port))
+		if err := config.CheckDialedAddress(dialedAddress); err != nil {
+			return nil, invitation.Invitation{}, errors.Join(fmt.Errorf("--address: %w", err), listener.Close())
+		}
+		created, err := server.CreateInvitation(dialedAddress)
+		if err != nil {
+			return nil, invitation.Invitation{}, errors.Join(err, listener.Close())
+		}
+		return listener, created, nil
+	}
+}
+
+func fetchOwnHospital(
+	ctx context.Context, client *operator.Client,
+) (*membership.Hospital, *governance.Overview, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	overview, err := client.GetOverview(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	index := membership.FindHospital(overview.Hospitals, status.Hospital)
+	if index < 0 {
+		return nil, nil, errors.New("the validator's key belongs to no member hospital")
+	}
+	return &overview.Hospitals[index], overview, nil
 }
 
 // summarizeInvitation asks the ledger, because the operator may have revoked some of names after they joined.
@@ -95,19 +128,10 @@ func configureInvitationServer(
 	ctx context.Context, server *invitation.Server, client *operator.Client, names []string,
 	restoredKeys []identity.PublicKey,
 ) (*membership.Hospital, error) {
-	status, err := client.GetStatus(ctx)
+	hospital, overview, err := fetchOwnHospital(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	overview, err := client.GetOverview(ctx)
-	if err != nil {
-		return nil, err
-	}
-	index := membership.FindHospital(overview.Hospitals, status.Hospital)
-	if index < 0 {
-		return nil, errors.New("the validator's key belongs to no member hospital")
-	}
-	hospital := &overview.Hospitals[index]
 	for _, name := range names {
 		name = operator.NormalizeName(name)
 		if err := membership.ValidateName(name); err != nil {

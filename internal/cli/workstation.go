@@ -21,6 +21,7 @@ func newWorkstationCommand() *cobra.Command {
 		newWorkstationInitCommand(),
 		newWorkstationJoinCommand(),
 		newWorkstationRunCommand(),
+		newWorkstationStandbyCommand(),
 		newWorkstationStatusCommand(),
 	)
 }

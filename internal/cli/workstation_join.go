@@ -35,11 +35,7 @@ func newWorkstationJoinCommand() *cobra.Command {
 	addWorkstationConfigFlags(command, &configuration)
 	nameFlag := command.Flags().String("name", "", "the workstation's name on the ledger (default: the host name)")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		text := os.Getenv(invitationVariable)
-		if len(arguments) > 0 {
-			text = arguments[0]
-		}
-		parsed, err := invitation.ParseText(text)
+		parsed, err := parseInvitation(arguments)
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +50,9 @@ func newWorkstationJoinCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		if offer.Standby != nil {
+			return nil, errors.New("the invitation is from 'gateway invite'; use 'fedledger workstation standby'")
+		}
 		key, err := installOffer(command, directory, configuration, offer)
 		if err != nil {
 			return nil, err
@@ -67,6 +66,13 @@ func newWorkstationJoinCommand() *cobra.Command {
 			"hospital %q has enrolled %q with key %s",
 			offer.Hospital, name, key.GetPublicKey().FormatWithChecksum()), nil
 	})
+}
+
+func parseInvitation(arguments []string) (invitation.Invitation, error) {
+	if len(arguments) > 0 {
+		return invitation.ParseText(arguments[0])
+	}
+	return invitation.ParseText(os.Getenv(invitationVariable))
 }
 
 // installOffer prepares directory for the agent. It refuses a directory of another hospital or ledger.

@@ -31,7 +31,7 @@ func InitializeHospital(
 		return nil, nil, fmt.Errorf("quota is %d, expected at least the %d listed workstations",
 			application.Quota, count)
 	}
-	keptPaths, err = createConfiguration(directory, application.Address, listenAddress)
+	keptPaths, err = createConfiguration(directory, newConfiguration(application.Address, listenAddress))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -85,18 +85,22 @@ func IsMemberDirectory(directory string) bool {
 	return err == nil && role == RoleMember
 }
 
-// createConfiguration writes the default configuration, or returns the path of an existing one. An empty listenAddress
-// selects the port of address.
-func createConfiguration(directory, address, listenAddress string) (keptPaths []string, err error) {
+// newConfiguration returns the default configuration. An empty listenAddress selects the port of address.
+func newConfiguration(address, listenAddress string) config.Config {
+	configuration := config.GetDefault()
+	_, port, _ := net.SplitHostPort(address)
+	configuration.ListenAddress = cmp.Or(listenAddress, ":"+port)
+	return configuration
+}
+
+// createConfiguration writes configuration, or returns the path of an existing one.
+func createConfiguration(directory string, configuration config.Config) (keptPaths []string, err error) {
 	path := filepath.Join(directory, config.FileName)
 	if _, err := os.Stat(path); err == nil {
 		return []string{path}, nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	configuration := config.GetDefault()
-	_, port, _ := net.SplitHostPort(address)
-	configuration.ListenAddress = cmp.Or(listenAddress, ":"+port)
 	return nil, config.Write(directory, configuration)
 }
 

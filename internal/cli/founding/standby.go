@@ -22,6 +22,8 @@ type StandbyApplication struct {
 	Hospital, Address, LocalAddress string
 	// ListenAddress is by default the port of Address, on all interfaces.
 	ListenAddress string
+	// OmitsDashboard leaves dashboard_address empty in a new configuration.
+	OmitsDashboard bool
 }
 
 // InitializeStandby creates the key and the configuration in directory unless they exist, and writes StandbyFileName.
@@ -40,7 +42,11 @@ func InitializeStandby(directory string, application StandbyApplication) (*gover
 	if err := checkDeclaredRole(directory, RoleStandby); err != nil {
 		return nil, err
 	}
-	_, err = createConfiguration(directory, application.Address, application.ListenAddress)
+	configuration := newConfiguration(application.Address, application.ListenAddress)
+	if application.OmitsDashboard {
+		configuration.DashboardAddress = ""
+	}
+	_, err = createConfiguration(directory, configuration)
 	if err != nil {
 		return nil, err
 	}

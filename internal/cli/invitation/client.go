@@ -22,7 +22,7 @@ import (
 const networkTimeout = 15 * time.Second
 
 var errWrongServer = errors.New("the server's key is not the invitation's: the invitation is mistyped or from an " +
-	"earlier 'hospital invite', or another machine answers at that address")
+	"earlier 'invite' command, or another machine answers at that address")
 
 // FetchOffer returns the hospital's offer.
 func (invitation Invitation) FetchOffer(ctx context.Context) (*Offer, error) {
@@ -73,7 +73,8 @@ func (invitation Invitation) sendRequest(
 	}
 	response, err := roundTripper.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("no answer from a running 'hospital invite' at %s: %w", invitation.address, err)
+		return nil, fmt.Errorf("no answer from a running 'hospital invite' or 'gateway invite' at %s: %w",
+			invitation.address, err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(io.LimitReader(response.Body, textfile.MaxSizeBytes))

@@ -55,6 +55,20 @@ func (server *Server) CreateInvitation(address string) (Invitation, error) {
 
 // ServeInvitation follows CreateInvitation. It returns once all names are enrolled or ctx ends, and closes listener.
 func (server *Server) ServeInvitation(ctx context.Context, listener net.Listener) error {
+	cause := server.serveRequests(ctx, listener, func(ctx context.Context, request *http.Request) (bool, error) {
+		err := server.handleEnrollment(ctx, request)
+		return len(server.ListMissingNames()) == 0, err
+	})
+	if missingNames := server.ListMissingNames(); len(missingNames) > 0 {
+		return fmt.Errorf("%w; these workstations have not joined: %q", cause, missingNames)
+	}
+	return nil
+}
+
+// serveRequests serves the offer, and enrollments until handle reports the last one. It returns why it has ended.
+func (server *Server) serveRequests(
+	ctx context.Context, listener net.Listener, handle func(context.Context, *http.Request) (isLast bool, err error),
+) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	routes := http.NewServeMux()
@@ -63,10 +77,11 @@ func (server *Server) ServeInvitation(ctx context.Context, listener net.Listener
 	})
 	routes.HandleFunc("POST "+enrollmentPath, func(writer http.ResponseWriter, request *http.Request) {
 		// The request's context is not used, because a client that disconnects must not leave the outcome unknown.
-		if err := server.handleEnrollment(ctx, request); err != nil {
+		isLast, err := handle(ctx, request)
+		if err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)
 		}
-		if len(server.ListMissingNames()) == 0 {
+		if isLast {
 			stop(nil)
 		}
 	})
@@ -85,10 +100,7 @@ func (server *Server) ServeInvitation(ctx context.Context, listener net.Listener
 		_ = httpServer.Close()
 	}
 	serving.Wait()
-	if missingNames := server.ListMissingNames(); len(missingNames) > 0 {
-		return fmt.Errorf("%w; these workstations have not joined: %q", context.Cause(ctx), missingNames)
-	}
-	return nil
+	return context.Cause(ctx)
 }
 
 func (server *Server) requireSecret(next http.Handler) http.Handler {
