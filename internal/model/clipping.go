@@ -49,8 +49,8 @@ func (update *update) clipTensors() {
 			update.tensors[index].factor = math.Sqrt(threshold / squaredNorm)
 		}
 		update.tensors[index].clipCoordinates(float64(update.budgets.coordinateScale) / float64(update.budgets.scale))
-		update.tensors[index].clipBlocks(update.budgets)
 	}
+	update.clipBlocks()
 }
 
 // clipCoordinates lowers the factor until no difference exceeds maxShare of its limit. Only a scale above 2³⁰ can need

@@ -71,6 +71,7 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 	limits := make([]float64, len(manifest.Tensors))
 	factors := manifest.listLimitFactors(encoding)
 	maxLevel := cmp.Or(encoding.NormLevels.getMax(), MaxNormLevel)
+	firstLevelDecrease := manifest.getFirstLevelDecrease(encoding)
 	for index, spec := range manifest.Tensors {
 		level := encoding.NormLevels.GetLevel(index)
 		isShared := index >= maxLevelCount || index+maxLevelCount < len(manifest.Tensors)
@@ -80,6 +81,7 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 			// Without reports, the only known scale is that of the tensor's values. A frozen tensor never gets a level,
 			// so maxLevel keeps a faulty workstation from changing it by more than the trained ones.
 			level = min(spec.computeValueLevel(globalTensors[index]), maxLevel)
+			level -= min(level-1, firstLevelDecrease)
 		case isShared:
 			// The level may be that of a tensor in a much larger unit, which would leave this one no resolution.
 			maxSharedLevel := spec.computeValueLevel(globalTensors[index]) + maxSharedLevelExcess

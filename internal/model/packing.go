@@ -21,6 +21,8 @@ const (
 	// resolutionFactor times the square root of the range is that root mean square in a smaller roster, which so
 	// divides its additional bits evenly between resolution and headroom.
 	resolutionFactor = 1.5
+	// firstPackedLevelDecrease divides the first limits by 64.
+	firstPackedLevelDecrease = 6
 )
 
 // Packing maps the coordinates of an update or an aggregate to the field elements that carry them, in the same order.
@@ -130,18 +132,23 @@ func (packing Packing) Unpack(destination, elements []int32, firstElement int) {
 			continue
 		}
 		copy(destination[getOffset(end):], elements[end:])
-		pairs := destination[getOffset(start):getOffset(end)]
-		for index, element := range slices.Backward(elements[start:end]) {
-			// The bias makes the dividend positive, so that the quotient is rounded to nearest.
-			const bias = 1 << 16
-			high := int32(uint64(int64(element)+bias*packingBase+maxPackedSum)/packingBase) - bias
-			pairs[2*index] = element - packingBase*high
-			pairs[2*index+1] = high
-		}
+		splitElements(destination[getOffset(start):getOffset(end)], elements[start:end])
 		elements = elements[:start]
 	}
 	if len(elements) > 0 && &destination[0] != &elements[0] {
 		copy(destination, elements)
+	}
+}
+
+// splitElements writes the two coordinates of each element to pairs, from the last one on.
+func splitElements(pairs, elements []int32) {
+	for index := len(elements) - 1; index >= 0; index-- {
+		// The bias makes the dividend positive, so that the quotient is rounded to nearest.
+		const bias = 1 << 16
+		element := elements[index]
+		high := int32(uint64(int64(element)+bias*packingBase+maxPackedSum)/packingBase) - bias
+		pairs[2*index+1] = high
+		pairs[2*index] = element - packingBase*high
 	}
 }
 
@@ -182,6 +189,15 @@ func getPackedScale(memberCount int) uint64 { return uint64(max(1, maxPackedSum-
 func computePackedRootMeanSquare(memberCount int) float64 {
 	averageRange := float64(getPackedScale(memberCount)) / float64(max(1, memberCount))
 	return min(averageRange/minPeakRatio, resolutionFactor*math.Sqrt(averageRange))
+}
+
+// getFirstLevelDecrease returns how far the levels of a model's first round are below those of the tensors' values. A
+// packed round has no precision to spare for a generous guess, and one whose limits are too small is repeated.
+func (manifest *Manifest) getFirstLevelDecrease(encoding Encoding) NormLevel {
+	if encoding.NormLevels.getMax() != 0 || manifest.NewPacking(encoding).ranges == nil {
+		return 0
+	}
+	return firstPackedLevelDecrease
 }
 
 // applyPacking sets the scales of a packed round.

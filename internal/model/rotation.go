@@ -18,6 +18,9 @@ const (
 	// minClampRatio is the least ratio of a member's range to the root mean square of a block. Clamping the coordinates
 	// beyond it shortens the block by at most 1.2%, so a tensor with a larger block is clipped as a whole.
 	minClampRatio = 2.5
+	// minFixedClampRatio replaces it under a fixed limit, where an update that is not clipped must have its exact weight.
+	// A coordinate exceeds it with a probability below 2·e⁻³².
+	minFixedClampRatio = 8
 	// fixedPointRootMeanSquare is that of a tensor's largest block before the transform, whose results stay below 2³¹.
 	fixedPointRootMeanSquare = 1 << 30 / maxBlockLength
 )
@@ -61,11 +64,25 @@ func (packing Packing) isBlock(chunk chunk) bool {
 	return chunk.start < packing.GetPackedCount(chunk.tensorIndex)
 }
 
-// clipBlocks lowers the factor until each block fits the range of the packed coordinates.
-func (tensor *tensorUpdate) clipBlocks(budgets Budgets) {
-	if tensor.maxBlockMeanSquare > 0 {
-		maxRootMeanSquare := tensor.limit * float64(budgets.packedScale) / float64(budgets.scale) / minClampRatio
-		tensor.factor = min(tensor.factor, maxRootMeanSquare/math.Sqrt(tensor.maxBlockMeanSquare))
+// clipBlocks lowers the factors until each block fits the range of the packed coordinates. Under a fixed limit, all
+// weights keep one factor.
+func (update *update) clipBlocks() {
+	isLimitFixed := update.encoding.NormLimit != 0
+	maxShare := float64(update.budgets.packedScale) / float64(update.budgets.scale) / minClampRatio
+	if isLimitFixed {
+		maxShare *= minClampRatio / minFixedClampRatio
+	}
+	commonFactor := 1.0
+	for index := range update.tensors {
+		if tensor := &update.tensors[index]; tensor.maxBlockMeanSquare > 0 {
+			tensor.factor = min(tensor.factor, maxShare*tensor.limit/math.Sqrt(tensor.maxBlockMeanSquare))
+			commonFactor = min(commonFactor, tensor.factor)
+		}
+	}
+	for index := range update.tensors {
+		if tensor := &update.tensors[index]; isLimitFixed && !tensor.isStatistic {
+			tensor.factor = min(tensor.factor, commonFactor)
+		}
 	}
 }
 

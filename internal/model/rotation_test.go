@@ -40,7 +40,9 @@ func TestRotatedAggregateGivesAFixedModel(t *testing.T) {
 	for index := range aggregate {
 		aggregate[index] = int32(hashIndex(uint64(index))>>50) - 1<<13
 	}
-	next, _ := manifest.ApplyAggregate(global, aggregate, newPackedEncoding(500), Weight{499, 500}, passedTest)
+	encoding := newPackedEncoding(500)
+	encoding.NormLevels = NormLevels{UnitNormLevel}
+	next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{499, 500}, passedTest)
 	const expected = "5fb26e194d0c8273cab296bf838a14d9b1ec800c62df57ed5fcde40344e9e94a"
 	if actual := wire.HashBytes(next).String(); actual != expected {
 		t.Errorf("the next model has the digest %s, expected %s", actual, expected)
@@ -149,6 +151,44 @@ func TestBlockBeyondThePackedRangeIsClippedInItsDirection(t *testing.T) {
 	}
 	if slices.ContainsFunc(actual[2*maxBlockLength:], func(value float64) bool { return value != 0 }) {
 		t.Error("a block without a difference has changed")
+	}
+}
+
+func TestFixedLimitClipsAllWeightsAlikeInsteadOfClampingThem(t *testing.T) {
+	const length = 17 * minBlockLength
+	build := func(values []float64) []byte {
+		return buildFile(nil, newF32("table", values...), newF32("bias", values[0]))
+	}
+	manifest, global := inferModel(build(make([]float64, length)))
+	values := drawShapes(length)["normal"]
+	encoding, weight := newPackedEncoding(500), Weight{1, 500}
+	encoding.NormLimit = 1.1 * computeDistance(values, make([]float64, length))
+	update := make([]int32, manifest.GetUpdateLength(nil))
+	clipping := requireValue(manifest.EncodeUpdate(update, global, build(values), encoding, weight,
+		rand.NewChaCha8([32]byte{})))
+	if factors := clipping.TensorFactors; len(factors) != 2 || factors["table"] != factors["bias"] {
+		t.Errorf("the factors are %v, expected the same for both tensors", factors)
+	}
+	limit := manifest.NewBudgets(encoding).ComputePackedLimit(weight)
+	if largest := max(slices.Max(update[:length]), -slices.Min(update[:length])); largest >= limit {
+		t.Errorf("the largest coordinate is %d, expected less than the limit of %d", largest, limit)
+	}
+}
+
+func TestFirstPackedRoundResolvesASmallStepOrIsClipped(t *testing.T) {
+	const length = 17 * minBlockLength
+	shapes := drawShapes(length)
+	manifest, global := inferModel(buildTable(shapes["normal"]))
+	for relativeStep, isClipped := range map[float64]bool{0.003: false, 0.3: true} {
+		values := readValues(global, "table")
+		for index, step := range shapes["alternating"] {
+			values[index] += relativeStep * step
+		}
+		reports, clipping, _ := manifest.ReportUpdate(global, buildTable(values), newPackedEncoding(500), Weight{1, 500})
+		if clipping.IsClipped() != isClipped || reports[0].RoundingError > 0.3 {
+			t.Errorf("a step of %g of the values has the clipping %+v and the error %.3g, expected isClipped=%t and at "+
+				"most 0.3", relativeStep, clipping, reports[0].RoundingError, isClipped)
+		}
 	}
 }
 

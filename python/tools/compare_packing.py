@@ -27,9 +27,10 @@ TEST_COUNT = 2000
 class Study:
     """The workstations of one task, each with its own part of the training set."""
 
-    def __init__(self, task_name: str, workstation_count: int) -> None:
+    def __init__(self, task_name: str, workstation_count: int, round_count: int) -> None:
         torch.manual_seed(0)
         self.workstation_count = workstation_count
+        self.round_count = round_count
         self.is_small = workstation_count > WORKSTATION_COUNT
         self.task = TASKS[task_name](self.is_small)
         order = torch.randperm(len(self.task.labels))
@@ -51,6 +52,9 @@ class Study:
         # The few samples of a workstation in a large roster give no usable batch statistics.
         network = self.task.network.train(not self.is_small)
         optimizer = self.task.create_optimizer([tensor for tensor in network.parameters() if tensor.requires_grad])
+        if not self.is_small:
+            # At a constant rate, the accuracy of these runs jumps by points from round to round.
+            optimizer.param_groups[0]["lr"] *= 1 - round_index / self.round_count
         indexes = self.partitions[workstation]
         indexes = indexes[torch.randperm(len(indexes))]
         for batch in [indexes[:8]] if self.is_small else indexes.split(32)[:8]:
@@ -70,9 +74,9 @@ class Study:
         return f"accuracy {100 * (scores.argmax(1) == labels).float().mean():.2f}, loss {loss:.4f}"
 
 
-def run_plain_rounds(study: Study, round_count: int) -> Iterator[State]:
+def run_plain_rounds(study: Study) -> Iterator[State]:
     state = study.first_state
-    for round_index in range(round_count):
+    for round_index in range(study.round_count):
         sums = {name: torch.zeros_like(tensor) for name, tensor in state.items() if tensor.is_floating_point()}
         for workstation in range(study.workstation_count):
             trained = study.train(state, round_index, workstation)
@@ -82,7 +86,7 @@ def run_plain_rounds(study: Study, round_count: int) -> Iterator[State]:
         yield state
 
 
-def run_encoded_rounds(study: Study, round_count: int, update_bits: int) -> Iterator[State]:
+def run_encoded_rounds(study: Study, update_bits: int) -> Iterator[State]:
     command = ["encodedaverage", str(study.workstation_count), str(update_bits)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
 
@@ -98,7 +102,7 @@ def run_encoded_rounds(study: Study, round_count: int, update_bits: int) -> Iter
 
         state = study.first_state
         write_frame(state)
-        for round_index in range(round_count):
+        for round_index in range(study.round_count):
             while not (file := read_frame()):
                 for workstation in range(study.workstation_count):
                     write_frame(study.train(state, round_index, workstation))
@@ -107,7 +111,8 @@ def run_encoded_rounds(study: Study, round_count: int, update_bits: int) -> Iter
         read_frame()
 
 
-def run_agent_rounds(study: Study, round_count: int, update_bits: int) -> Iterator[State]:
+def run_agent_rounds(study: Study, update_bits: int) -> Iterator[State]:
+    round_count = study.round_count
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(WORKSTATION_COUNT) as pool:
         model_path = Path(directory, "model.safetensors")
         fedledger.save_model(study.first_state, model_path)
@@ -133,12 +138,13 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=8)
     parser.add_argument("--update-bits", type=int, nargs="+", default=[0, 15], help="0 stands for plain averaging")
     arguments = parser.parse_args()
-    study = Study(arguments.task, arguments.workstations)
+    study = Study(arguments.task, arguments.workstations, arguments.rounds)
     run_rounds = run_encoded_rounds if study.is_small else run_agent_rounds
     for bits in arguments.update_bits:
-        states = run_rounds(study, arguments.rounds, bits) if bits else run_plain_rounds(study, arguments.rounds)
+        states = run_rounds(study, bits) if bits else run_plain_rounds(study)
+        name = f"{bits} bits" if bits else "plain"
         for number, state in enumerate(states, 1):
-            print(f"{f'{bits} bits' if bits else 'plain'}, round {number}: {study.describe_accuracy(state)}", flush=True)
+            print(f"{name}, round {number}: {study.describe_accuracy(state)}", flush=True)
 
 
 if __name__ == "__main__":
