@@ -46,6 +46,7 @@ The refusal needs a bound for all sample counts. It is on the members' squared e
 - N members share those squares, which costs a factor N/q. But at least s members have 1/R of the cap, and N ≤ 2f·q + s/φ, so that factor is at most max(2f, R²/φ): 64 by default, which is B².
 
 A hospital of over 1,024 workstations gets no split batches, so 4 hospitals of 16,000 with a million parameters, which could reach 37%, are now refused. `TestLargestAcceptedModelIsPreciseUnderAnyWeights` seals the worst rosters at the largest accepted model.
+A cluster in the tests is too small to need more than four batches. With the least scale raised to 2²⁸ for one run, eight batches at the deadline were all credited.
 
 ## What failed first
 

@@ -84,6 +84,8 @@ are cheap: 81 elements at 2,400 workstations get 32 digits of 4 bits, for 4 of 5
 
 A float64 fills only 53 of those bits. With zeros below them, the exact total would show a site's small value beside another's large one, so the last bit and all below it are random. A lowest digit is now always rounded to the nearest.
 
+On four real validators, Newton's method for a Cox model with feature scales from 10⁻⁴ to 10⁵ now matches plain averaging to 3·10⁻¹⁴ in every element of the Hessian, also with two mask layers. Before, a diagonal element was 0.
+
 The budgets still leave no digits for 10,000 elements at 2,400 workstations. A workstation knows when a changed F64 value is within 100 error bounds of zero, so the agent and `model check` name that tensor.
 A refusal would stop every network in F64, some of whose weights are always that small.
 

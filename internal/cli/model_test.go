@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
 )
 
 // writeFlatModel writes a model of 4 parameters whose last one is lastValue, without the file's last missingByteCount
@@ -79,6 +80,22 @@ func TestModelCheckReportsRangeAndNorm(t *testing.T) {
 	tensor := report.Tensors[0]
 	if tensor.MaxDifference != 0.375 || tensor.IsUnchanged || report.NormLimit != 1 || tensor.NormLimit != 1 {
 		t.Errorf("report is %+v, expected the difference 0.375 and the limit 1", report)
+	}
+}
+
+func TestModelCheckNamesAnF64TensorWithoutResolution(t *testing.T) {
+	writeTable := func(values ...float64) string {
+		tensor := safetensors.Tensor{Name: "table", DType: safetensors.F64, Shape: []int{2}, Data: make([]byte, 16)}
+		tensor.DType.EncodeFloats(tensor.Data, values)
+		file, _ := safetensors.Encode(&safetensors.File{Tensors: []safetensors.Tensor{tensor}})
+		return filepath.Join(writeCheckpoint(t, map[string]string{"model": string(file)}), "model")
+	}
+	for smallValue, isExpected := range map[float64]bool{1e-20: false, 1e-200: true} {
+		output, err := runModelCommand("check", writeTable(0, 0), writeTable(1, smallValue))
+		if err != nil || strings.Contains(output, `"table" has values so far below its limit`) != isExpected {
+			t.Errorf("smallValue=%g: output is %q with error %v, expected a warning: %t",
+				smallValue, output, err, isExpected)
+		}
 	}
 }
 

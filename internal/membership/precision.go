@@ -111,7 +111,8 @@ func (membership *Membership) CheckPrecision(previous *Membership) error {
 	}
 	return fmt.Errorf("hospital %q has a quota of %d and the model averages %d parameters: with two mask layers, %w; "+
 		"lower the quota to %d and enroll further workstations under a member, or keep more tensors%s",
-		largest.Name, largest.Quota, membership.Manifest.CountParameters(), err, maxQuota, settings.describeImprecision())
+		largest.Name, largest.Quota, membership.Manifest.CountParameters(), err, maxQuota,
+		settings.describeImprecision())
 }
 
 // describeImprecision names the settings that lower the precision under unequal weights.

@@ -63,7 +63,8 @@ func TestHessianIsResolvedOrReported(t *testing.T) {
 		isResolved := slices.EqualFunc(readValues(next, "table"), expected, func(actual, expected float64) bool {
 			return math.Abs(actual/expected-1) < 1e-12
 		})
-		if isReported := len(clipping.UnresolvedTensors) > 0; isResolved != test.isResolved || isReported == isResolved {
+		isReported := len(clipping.UnresolvedTensors) > 0
+		if isResolved != test.isResolved || isReported == isResolved {
 			t.Errorf("%+v: isResolved=%t and isReported=%t", test, isResolved, isReported)
 		}
 	}

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// MaxParameterCount limits the elements of the canonical file, kept ones included, and MaxDataSize their bytes.
-	// An update and a model then each fit one frame of 2 GiB.
-	MaxParameterCount, MaxDataSize = 400_000_000, 2_000_000_000
+	// MaxParameterCount limits the elements of the canonical file, kept ones included, and thereby those of an update.
+	MaxParameterCount = 400_000_000
+	// MaxDataSize limits the bytes of those elements, so that a model fits one frame of 2 GiB.
+	MaxDataSize = 2_000_000_000
 	// MaxManifestSize limits the wire encoding of a manifest, in bytes, because the ledger orders it.
 	MaxManifestSize = 1 << 20
 

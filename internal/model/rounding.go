@@ -13,8 +13,8 @@ import (
 const roundingDeviationCount = 8
 
 // getMaxOvershoot returns the number of units by which rounding can move the sum of memberCount updates. An error of
-// random rounding spans one unit, so by Hoeffding's inequality their sum exceeds 6·√memberCount with a probability below
-// e⁻⁷². Digits are rounded to the nearest.
+// random rounding spans one unit, so by Hoeffding's inequality their sum exceeds 6·√memberCount with a probability
+// below e⁻⁷². Digits are rounded to the nearest.
 func (format digitFormat) getMaxOvershoot(memberCount int) float64 {
 	if format.arePresent() {
 		return float64(float64(memberCount) * format.getLowestUnit())
@@ -65,7 +65,8 @@ func (update *update) roundChunk(destination []int32, chunk chunk, source *prg.W
 			tensor.elementLimits.scaleToTensorLimit(differences, trained)
 		}
 		if digits := tensor.digits; digits.arePresent() {
-			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), differences, factor, source)
+			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), differences, factor,
+				source)
 			return
 		}
 		words := source.DrawWords(len(differences))
