@@ -21,6 +21,8 @@ const (
 	minSealInterval = 5250 * time.Millisecond
 	// longBatchPauseDivisor gives the part of a long batch's time for which it waits after the last request.
 	longBatchPauseDivisor = 4
+	// spreadSharePerMember is the sealingRule.spreadShare for each member that a validator has.
+	spreadSharePerMember = 1.0 / 60
 	// receiptMargin is added to the time that the gateway states for a receipt. It covers f changes of leader.
 	receiptMargin = 24 * time.Second
 

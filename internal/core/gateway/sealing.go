@@ -124,6 +124,11 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		freeSlotCount: sealer.slots.countFreeSlots(hospital),
 		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital),
 	}
+	if !sealer.isRemote(hospital) {
+		validatorCount := len(sealer.Round.Committee.Keys)
+		membersPerValidator := float64(len(sealer.Round.Membership.Hospitals)-validatorCount) / float64(validatorCount)
+		rule.spreadShare = min(membersPerValidator*spreadSharePerMember, 0.5)
+	}
 	if sealer.Phase != protocol.PhaseSubmit {
 		return rule
 	}

@@ -44,7 +44,9 @@ type sealingRule struct {
 	// slotTime is the length of the phase and its grace period, divided by the slot limit.
 	slotTime time.Duration
 	minPause time.Duration
-	maxSize  int
+	// A pause grows by spreadShare of the time from origin to the last request.
+	spreadShare float64
+	maxSize     int
 	// sendTime is the time of one bundle on the own uplink, and batchTime the result of computeBatchTime. Both are 0
 	// for check-ins.
 	sendTime, batchTime time.Duration
@@ -128,10 +130,12 @@ func (rule sealingRule) computeAccrualTime(readyAt time.Time) time.Time {
 }
 
 // computePause returns the time without a request after which the missing workstations are presumed to have dropped
-// out: minPause, plus the time that they would need at the rate of the others, up to slotTime.
+// out: minPause, plus the time that they would need at the rate of the others, up to slotTime. Workstations
+// that have needed long for their requests also differ more, and each further bundle costs every validator.
 func (rule sealingRule) computePause(waiting backlog) time.Duration {
 	// The span includes minPause, so that a single request does not count as an infinite rate.
 	span := waiting.lastRequestAt.Sub(waiting.firstRequestAt) + rule.minPause
 	meanGap := span / time.Duration(max(1, waiting.expectedCount-waiting.missingCount))
-	return rule.minPause + min(meanGap*time.Duration(waiting.missingCount), rule.slotTime)
+	spread := min(time.Duration(rule.spreadShare*float64(waiting.lastRequestAt.Sub(rule.origin))), minSealInterval)
+	return rule.minPause + max(min(meanGap*time.Duration(waiting.missingCount), rule.slotTime), spread)
 }

@@ -184,9 +184,14 @@ func TestGatewayAmongManyHospitals(t *testing.T) {
 	for name, test := range map[string]struct {
 		times         []time.Duration
 		expectedSizes []int
+		maxDelay      time.Duration
 	}{
-		"two pauses": {append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}},
-		"slow burst": {listTimes(15, 0, time.Second), []int{15}},
+		"burst":      {listTimes(15, 0, 0), []int{15}, time.Second / 2},
+		"two pauses": {append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 3 * time.Second},
+		"slow burst": {listTimes(15, 0, time.Second), []int{15}, 6 * time.Second},
+		"late burst with a pause": {
+			append(listTimes(14, 8*time.Second, 0), 11*time.Second), []int{15}, 6 * time.Second,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := nodetest.NewClusterWithMembers(t, 4, memberCount, workstationCount, nodetest.ParameterCount,
@@ -196,8 +201,8 @@ func TestGatewayAmongManyHospitals(t *testing.T) {
 			cluster.Mask(cluster.Workstations[:workstationCount]...)
 			lastArrival := cluster.GetTime().Add(slices.Max(test.times))
 			runArrivals(cluster, test.times)
-			if delay := cluster.GetTime().Sub(lastArrival); delay > 1500*time.Millisecond {
-				t.Errorf("the last receipt came %v after the last update, expected at most 1.5s", delay)
+			if delay := cluster.GetTime().Sub(lastArrival); delay > test.maxDelay {
+				t.Errorf("the last receipt came %v after the last update, expected at most %v", delay, test.maxDelay)
 			}
 			requireBatchSizes(t, cluster, test.expectedSizes...)
 		})
