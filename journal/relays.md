@@ -35,6 +35,9 @@ fragment to each validator that states that its downlink is not full. If the rel
 A lost piece is not given to another relay. That would cost 1 instead of 1.9 to 2.8 times its size, but needs a vote among the reports.
 With f of the 21 relays lying, a gateway sends 1 + 0.48 · 2.8 = 2.3 M, which is still below a direct dispersal to all.
 
+At first a relay that lagged by 2 s lost its pieces and got no more. A 6 s outage of the gateway's own link then excluded all 21, eight at a time, and the batch went directly.
+A lagging relay now keeps its piece and only leaves the window, until it is unreachable or no other piece is left.
+
 ### The bound H
 
 H allows three direct batches after the deadline. A failed attempt would add up to B to each. The gateway therefore gives up the relays 2 s before the deadline,
@@ -43,6 +46,9 @@ The sealing rule and the cutoff still count with direct batches. Before the dead
 
 In the other direction, a relay's own H has no time for the fragments of others, so it drops them if it is still busy at the deadline.
 Relayed bytes also have their own quota at the receiver. Otherwise faulty gateways could make a relay's own shards speculative.
+
+The close bound grows by 2 s. A validator waits twice as long as usual before it repairs a shard of which it has the announcement, because the gateway's
+next probe takes a second, and a needless repair costs k shards.
 
 ### Who relays
 
@@ -65,6 +71,9 @@ A scaled copy of `foundation-tenth` with 16 validators, 20 members, M = 8 MB and
 
 Without faults, the slowest member's pieces took 24.1 s, and its batch was finalized 0.1 to 0.2 s after the last one. So the forwarding tail is under 1%.
 A killed relay was given up after 2 s, while the other connections kept the link busy.
+
+At the real rates, with 10 validators and M = 100 MB, the pieces took 27.4 s on 30 Mbit/s and 16.6 s on 50 Mbit/s. The last acknowledgement followed after 0.2 and 0.6 s.
+`uneven-links` with `update_bits=15` had an `ingest_s` of 4.5 and 3.7 s. A batch takes its 25 Mbit/s validator 3.6 s through relays, and would take 6.5 s directly to a quorum.
 
 ## What binds next
 

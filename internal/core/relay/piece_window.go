@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	windowPieceCount = 4
 	// windowTime keeps a link with small pieces busy until the next tick.
 	windowTime = 4 * tickInterval
-	// A relay is given up once it lags by maxLag behind a rateDivisor-th of its share of the link.
+	// A relay is overdue while it lags by maxLag behind a rateDivisor-th of its share of the link.
 	maxLag      = 2 * transfer.StallTimeout
 	rateDivisor = 4
 )
@@ -37,7 +38,7 @@ type relayFlow struct {
 	pending []*pendingPiece
 	// lag is the time that the sent bytes do not account for.
 	lag       time.Duration
-	isGivenUp bool
+	isOverdue bool
 }
 
 type pendingPiece struct {
@@ -68,28 +69,24 @@ func (sender *Sender) newPieceWindow(digest wire.Digest, disperser *transfer.Dis
 // update refills the window, and reports whether each piece has left or no relay remains.
 func (window *pieceWindow) update(now time.Time) (isDone bool) {
 	sender := window.sender
-	sendRate := sender.Host.GetLinkRates().Send
-	// A single connection may be limited by its round trip, so it is expected to fill at most half of the link.
-	shareCount := rateDivisor * max(window.countBusyFlows(), 2)
-	minRate := min(sendRate, getApprovedRate(sender.Round, sender.Self.GetHospital()))
+	window.updateLags(now)
 	unsentBytes := 0
 	for position := range window.flows {
 		flow := &window.flows[position]
-		if len(flow.pending) == 0 {
-			continue
-		}
-		earned := sender.TimeoutFactor.Scale(minRate.ComputeTime(shareCount * flow.collectSentBytes()))
-		flow.lag = max(flow.lag+now.Sub(window.updatedAt)-earned, 0)
-		if flow.lag > sender.TimeoutFactor.Scale(maxLag) {
-			window.giveUp(flow)
-		}
-		for _, piece := range flow.pending {
-			unsentBytes += piece.sizeBytes - piece.sentBytes
+		// The own link may be at fault, so an overdue relay keeps its pieces while there are others to send.
+		switch {
+		case !flow.isOverdue:
+			for _, piece := range flow.pending {
+				unsentBytes += piece.sizeBytes - piece.sentBytes
+			}
+		case len(flow.pending) == 0:
+		case !sender.IsReachable(sender.Round.Committee.Keys[sender.plan.relays[position]]),
+			len(window.unassigned) == 0 && window.selectRelay() >= 0:
+			window.withdrawPieces(flow)
 		}
 	}
-	window.updatedAt = now
 	pieceBytes := sender.plan.rowCount * sender.plan.getFragmentBytes(0)
-	windowBytes := max(windowPieceCount*pieceBytes, int(float64(sendRate)*windowTime.Seconds()))
+	windowBytes := max(windowPieceCount*pieceBytes, int(float64(sender.Host.GetLinkRates().Send)*windowTime.Seconds()))
 	for unsentBytes < windowBytes && len(window.unassigned) > 0 {
 		position := window.selectRelay()
 		if position < 0 {
@@ -98,6 +95,23 @@ func (window *pieceWindow) update(now time.Time) (isDone bool) {
 		unsentBytes += window.sendPiece(position)
 	}
 	return window.countBusyFlows() == 0
+}
+
+func (window *pieceWindow) updateLags(now time.Time) {
+	sender := window.sender
+	// A single connection may be limited by its round trip, so it is expected to fill at most half of the link.
+	shareCount := rateDivisor * max(window.countBusyFlows(), 2)
+	rate := min(sender.Host.GetLinkRates().Send, getApprovedRate(sender.Round, sender.Self.GetHospital()))
+	timeout := sender.TimeoutFactor.Scale(maxLag)
+	for position := range window.flows {
+		if flow := &window.flows[position]; len(flow.pending) > 0 {
+			earned := sender.TimeoutFactor.Scale(rate.ComputeTime(shareCount * flow.collectSentBytes()))
+			// The limit lets a relay recover at once after a long outage.
+			flow.lag = min(max(flow.lag+now.Sub(window.updatedAt)-earned, 0), 2*timeout)
+			flow.isOverdue = flow.lag > timeout
+		}
+	}
+	window.updatedAt = now
 }
 
 func (window *pieceWindow) countBusyFlows() (count int) {
@@ -124,31 +138,38 @@ func (flow *relayFlow) collectSentBytes() (addedBytes int) {
 	return addedBytes
 }
 
-// giveUp takes back the pieces of flow, so that other relays get them next.
-func (window *pieceWindow) giveUp(flow *relayFlow) {
+// withdrawPieces takes back the pieces of flow, so that other relays get them next.
+func (window *pieceWindow) withdrawPieces(flow *relayFlow) {
 	for _, piece := range flow.pending {
 		piece.transfer.Cancel()
 		window.unassigned = slices.Insert(window.unassigned, 0, piece.index)
 	}
-	*flow = relayFlow{isGivenUp: true}
+	flow.pending = nil
 }
 
 func (window *pieceWindow) cancel() {
 	for position := range window.flows {
-		window.giveUp(&window.flows[position])
+		window.withdrawPieces(&window.flows[position])
 	}
 }
 
-// selectRelay returns the position of the next usable relay with the fewest pending pieces, or -1.
+// selectRelay returns the position of the next usable relay with the fewest pending pieces, or -1. An overdue one comes
+// last, and only if it has none.
 func (window *pieceWindow) selectRelay() (selected int) {
 	sender := window.sender
 	selected = -1
+	minCost := math.MaxInt
 	for offset := range window.flows {
 		position := (sender.nextRelay + offset) % len(window.flows)
 		flow := &window.flows[position]
-		isBetter := selected < 0 || len(flow.pending) < len(window.flows[selected].pending)
-		if isBetter && !flow.isGivenUp && sender.isRelayUsable(sender.plan.relays[position]) {
+		cost := len(flow.pending)
+		if flow.isOverdue {
+			cost = sender.plan.pieceCount
+		}
+		isAvailable := !flow.isOverdue || len(flow.pending) == 0
+		if cost < minCost && isAvailable && sender.isRelayUsable(sender.plan.relays[position]) {
 			selected = position
+			minCost = cost
 		}
 	}
 	return selected
@@ -167,7 +188,11 @@ func (window *pieceWindow) sendPiece(position int) (sizeBytes int) {
 	}
 	message := wire.NewMessage(wire.KindPiece, header).WithBody(body).WithPriority(wire.PriorityQuorum)
 	piece := &pendingPiece{index: header.Index, sizeBytes: message.GetSize()}
-	window.flows[position].pending = append(window.flows[position].pending, piece)
+	flow := &window.flows[position]
+	if flow.isOverdue {
+		*flow = relayFlow{}
+	}
+	flow.pending = append(flow.pending, piece)
 	sender.usedBytes[relay] += len(body)
 	sender.nextRelay = position + 1
 	sender.Host.Send(sender.Round.Committee.Keys[relay], message.WithTransfer(&piece.transfer))

@@ -88,6 +88,17 @@ func TestEachPieceReachesOneRelayThatReads(t *testing.T) {
 	}
 }
 
+func TestOutageOfTheOwnLinkDoesNotEndTheUseOfRelays(t *testing.T) {
+	test := startSender(time.Hour)
+	test.runRelays(10*time.Second, 0, 1, 2, 3, 4, 5, 6)
+	if slices.ContainsFunc(test.sent, sentMessage.IsCanceled) {
+		t.Error("a piece is canceled, so its bytes cross the link twice")
+	}
+	if actual := len(test.runRelays(2 * time.Second)); actual != test.sender.plan.pieceCount {
+		t.Errorf("%d pieces have reached a relay, expected %d", actual, test.sender.plan.pieceCount)
+	}
+}
+
 func TestOnlyMissingFragmentsAreSentDirectlyAndOnce(t *testing.T) {
 	test := startSender(time.Hour)
 	if len(test.report(4, false)) > 0 {

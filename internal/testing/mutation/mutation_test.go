@@ -27,7 +27,7 @@ var failedSeed = regexp.MustCompile(`--- FAIL: \w+(/seed=\d+) `)
 var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 
 var bugs = slices.Concat(
-	remoteChainBugs, lateRequestBugs,
+	remoteChainBugs, relayBugs, lateRequestBugs,
 	safetyBugs, aggregateBugs, privacyBugs, creditBugs, deadlineBugs, livenessBugs, failoverBugs,
 	policyBugs, accessBugs,
 	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, dataLossBugs, trustBugs, upgradeBugs,
