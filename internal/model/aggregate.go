@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/parallel"
 )
 
 // TrainingState is a canonical file with the state of its server optimizer, which may be nil.
@@ -32,6 +33,27 @@ func (manifest *Manifest) ApplyAggregate(
 func (manifest *Manifest) ApplyOptimizer(
 	optimizer Optimizer, current TrainingState, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
 ) (next TrainingState, isApplied bool) {
+	copied := TrainingState{Model: cloneInParallel(current.Model), OptimizerState: cloneInParallel(current.OptimizerState)}
+	next, isApplied = manifest.ApplyOptimizerInPlace(optimizer, copied, aggregate, encoding, credited, test)
+	if !isApplied {
+		return current, false
+	}
+	return next, true
+}
+
+func cloneInParallel(data []byte) []byte {
+	if data == nil {
+		return nil
+	}
+	clone := make([]byte, len(data))
+	parallel.ForEachRange(len(data), 1<<21, func(start, end int) { copy(clone[start:end], data[start:end]) })
+	return clone
+}
+
+// ApplyOptimizerInPlace is ApplyOptimizer, but next overwrites current.
+func (manifest *Manifest) ApplyOptimizerInPlace(
+	optimizer Optimizer, current TrainingState, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
+) (next TrainingState, isApplied bool) {
 	layout := requireValue(manifest.newLayout())
 	globalTensors, err := manifest.splitCanonical(layout, current.Model)
 	parameterCount := manifest.CountParameters()
@@ -46,14 +68,13 @@ func (manifest *Manifest) ApplyOptimizer(
 	if test.Norm > test.Budget {
 		scale *= float64(test.Norm) / float64(test.Budget)
 	}
-	nextModel, nextTensors := manifest.newFile(layout)
 	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
 	steps := make([]tensorStep, len(manifest.Tensors))
 	roles := manifest.listRoles()
 	digits := manifest.listDigits(budgets)
 	for index, limit := range manifest.listLimits(globalTensors, encoding) {
 		steps[index] = tensorStep{
-			dtype: manifest.Tensors[index].DType, global: globalTensors[index], next: nextTensors[index],
+			dtype: manifest.Tensors[index].DType, data: globalTensors[index],
 			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
 			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
 				limit, digits[index]),
@@ -73,19 +94,17 @@ func (manifest *Manifest) ApplyOptimizer(
 	})
 	indexes := manifest.indexByName()
 	for index, spec := range manifest.Tensors {
-		if spec.Rule == Kept {
-			copy(nextTensors[index], globalTensors[index])
-		} else if spec.TiedTo != "" {
-			copy(nextTensors[index], nextTensors[indexes[spec.TiedTo]])
+		if spec.Rule != Kept && spec.TiedTo != "" {
+			copy(globalTensors[index], globalTensors[indexes[spec.TiedTo]])
 		}
 	}
-	return TrainingState{Model: nextModel, OptimizerState: nextState}, true
+	return TrainingState{Model: current.Model, OptimizerState: nextState}, true
 }
 
-// tensorStep computes the next values of one tensor.
+// tensorStep replaces the values of one tensor with the next ones.
 type tensorStep struct {
-	dtype        safetensors.DType
-	global, next []byte
+	dtype safetensors.DType
+	data  []byte
 	// resolution is the difference that one integer unit of the aggregate represents.
 	resolution float64
 	// overshoot is the most by which the workstations' rounding moves a value, for stopAtZero.
@@ -105,14 +124,18 @@ func (step *tensorStep) applyChunk(chunk chunk, sums, aggregate []int32) {
 		return
 	}
 	resolution := step.resolution
-	if step.dtype == safetensors.F32 &&
-		tryApplyF32(step.next[4*chunk.start:], step.global[4*chunk.start:], sums, resolution, step.overshoot) {
+	first := chunk.start
+	if step.dtype == safetensors.F32 {
+		data := step.data[4*chunk.start:]
+		first += tryApplyF32(data, data, sums, resolution, step.overshoot)
+	}
+	if first == chunk.end {
 		return
 	}
 	_, largest := step.dtype.GetPositiveRange()
 	var buffer tile
-	for start := chunk.start; start < chunk.end; start += tileLength {
-		values := buffer.load(step.dtype, step.global, start, chunk.end)
+	for start := first; start < chunk.end; start += tileLength {
+		values := buffer.load(step.dtype, step.data, start, chunk.end)
 		addSums(values, sums[start-chunk.start:], resolution, step.overshoot, largest)
 		step.storeTile(chunk, start, values)
 	}
@@ -123,7 +146,7 @@ func (step *tensorStep) applyDifferences(chunk chunk, sums, aggregate []int32) {
 	smallest, largest := step.dtype.GetPositiveRange()
 	var valueBuffer, differenceBuffer tile
 	for start := chunk.start; start < chunk.end; start += tileLength {
-		values := valueBuffer.load(step.dtype, step.global, start, chunk.end)
+		values := valueBuffer.load(step.dtype, step.data, start, chunk.end)
 		differences := differenceBuffer[:len(values)]
 		for index, sum := range sums[start-chunk.start:][:len(values)] {
 			unitCount := float64(sum)

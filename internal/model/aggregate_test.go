@@ -104,3 +104,19 @@ func TestSmallStepsOfA16BitModelSurviveOnAverage(t *testing.T) {
 		}
 	}
 }
+
+// The fused kernel has overwritten the values before an overflow, so the general path must not apply them again.
+func TestValuesAroundAnOverflowAreAppliedOnce(t *testing.T) {
+	disableF32Digits(t)
+	values := make([]float64, 11)
+	values[6] = math.MaxFloat32
+	manifest, global := inferModel(buildFile(nil, newTensor("a", safetensors.F32, values...)))
+	aggregate := slices.Repeat([]int32{1 << 20}, len(values))
+	next := applyStep(t, manifest, Optimizer{}, TrainingState{Model: global}, aggregate, 1e38).Model
+	safetensors.F32.DecodeFloats(values, next[len(next)-4*len(values):])
+	expected := slices.Repeat(values[len(values)-1:], len(values))
+	expected[6] = math.MaxFloat32
+	if values[0] == 0 || !slices.Equal(values, expected) {
+		t.Errorf("values are %v, expected %v", values, expected)
+	}
+}

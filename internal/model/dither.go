@@ -19,7 +19,7 @@ func (step *tensorStep) storeTile(chunk chunk, start int, values []float64) {
 		}
 		roundAtThresholds(values, thresholds, step.dtype.GetSpacing(1), step.dtype.GetSpacing(0))
 	}
-	step.dtype.EncodeFloats(step.next[start*step.dtype.GetSize():], values)
+	step.dtype.EncodeFloats(step.data[start*step.dtype.GetSize():], values)
 }
 
 // hashIndex removes the regular pattern of consecutive indexes, which would correlate the errors of a matrix's rows.

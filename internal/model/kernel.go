@@ -114,20 +114,20 @@ func stopAtZero(global, next, overshoot float64) float64 {
 	return next
 }
 
-// tryApplyF32 processes the common dtype in one pass (journal/model-encoding.md). It fails if a result exceeds the
-// largest F32 value. The caller then repeats the chunk on the general path, whose other results are identical.
-func tryApplyF32(nextData, globalData []byte, sums []int32, unit, overshoot float64) bool {
+// tryApplyF32 processes the common dtype in one pass (journal/model-encoding.md). It stops at a result that exceeds the
+// largest F32 value. The caller then continues on the general path, whose other results are identical.
+func tryApplyF32(nextData, globalData []byte, sums []int32, unit, overshoot float64) (appliedCount int) {
 	next := safetensors.SplitElements[[4]byte](nextData, len(sums))[:len(sums)]
 	global := safetensors.SplitElements[[4]byte](globalData, len(sums))[:len(sums)]
 	for index := tryApplyF32AVX2(next, global, sums, unit, overshoot); index < len(sums); index++ {
 		value := widenF32(&global[index])
 		value = stopAtZero(value, value+float64(float64(sums[index])*unit), overshoot)
 		if math.Float64bits(value)<<1 > math.Float64bits(math.MaxFloat32)<<1 {
-			return false
+			return index
 		}
 		binary.LittleEndian.PutUint32(next[index][:], math.Float32bits(float32(value)))
 	}
-	return true
+	return len(sums)
 }
 
 // addSums adds sums times unit to values, and clamps the results to a magnitude of largest.

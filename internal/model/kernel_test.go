@@ -35,12 +35,13 @@ func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 
 func TestFusedKernelLeavesOverflowToGeneralPath(t *testing.T) {
 	global := newF32("a", math.MaxFloat32).Data
-	if tryApplyF32(make([]byte, 4), global, []int32{1}, 0x1p103, 0) ||
-		!tryApplyF32(make([]byte, 4), global, []int32{-1}, 0x1p103, 0) {
+	if tryApplyF32(make([]byte, 4), global, []int32{1}, 0x1p103, 0) != 0 ||
+		tryApplyF32(make([]byte, 4), global, []int32{-1}, 0x1p103, 0) != 1 {
 		t.Error("expected failure above the largest F32 value and success below it")
 	}
-	if tryApplyF32(make([]byte, 16), newF32("a", 0, 0, -math.MaxFloat32, 0).Data, []int32{0, 0, -1, 0}, 0x1p103, 0) {
-		t.Error("a vector with a result below the lowest F32 value is applied, expected failure")
+	global = newF32("a", 0, 0, -math.MaxFloat32, 0).Data
+	if count := tryApplyF32(make([]byte, 16), global, []int32{0, 0, -1, 0}, 0x1p103, 0); count != 2 {
+		t.Errorf("%d values are applied, expected the 2 before the result below the lowest F32 value", count)
 	}
 }
 

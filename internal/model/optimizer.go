@@ -51,40 +51,30 @@ func (optimizer Optimizer) GetStateSize(parameterCount int) int {
 	}
 }
 
-// moments is a view of a state. A slice is empty if the state does not have it.
-type moments struct{ first, second []byte }
-
-func splitMoments(state []byte, parameterCount int) moments {
-	if state == nil {
-		return moments{}
-	}
-	end := stepCountBytes + momentDType.GetSize()*parameterCount
-	return moments{state[stepCountBytes:end], state[end:]}
-}
-
 // optimizerStep computes one step of FedAvgM or FedAdam.
 type optimizerStep struct {
 	Optimizer
-	previous, next moments
+	firstMoments, secondMoments []byte
 	// stepSize is the learning rate with FedAdam's bias correction.
 	stepSize float64
 }
 
-// newStep returns the step that follows state, and the next state, which that step fills. Both are nil for FedAvg.
+// newStep returns the step that follows state, and the next state, which overwrites any state. Both are nil for FedAvg.
 func (optimizer Optimizer) newStep(state []byte, parameterCount int) (step *optimizerStep, nextState []byte) {
 	sizeBytes := optimizer.GetStateSize(parameterCount)
 	if sizeBytes == 0 {
 		return nil, nil
 	}
-	stepCount := uint64(1)
-	if state != nil {
-		stepCount += binary.LittleEndian.Uint64(state)
+	nextState = state
+	if state == nil {
+		nextState = make([]byte, sizeBytes)
 	}
-	nextState = make([]byte, sizeBytes)
+	stepCount := binary.LittleEndian.Uint64(nextState) + 1
 	binary.LittleEndian.PutUint64(nextState, stepCount)
+	end := stepCountBytes + momentDType.GetSize()*parameterCount
 	step = &optimizerStep{
 		Optimizer: optimizer, stepSize: optimizer.LearningRate,
-		previous: splitMoments(state, parameterCount), next: splitMoments(nextState, parameterCount),
+		firstMoments: nextState[stepCountBytes:end], secondMoments: nextState[end:],
 	}
 	if optimizer.Algorithm == FedAdam {
 		// Flower's exponent is one more than the number of steps.
@@ -110,31 +100,23 @@ func computePower(base float64, exponent uint64) float64 {
 // moments. Each conversion of a product forbids a fused multiply-add.
 func (step *optimizerStep) transformTile(differences []float64, offset int) {
 	var firstBuffer, secondBuffer tile
-	first := firstBuffer.loadMoments(step.previous.first, offset, len(differences))
+	first := firstBuffer.load(momentDType, step.firstMoments, offset, offset+len(differences))
 	if step.Algorithm == FedAvgM {
 		for index, difference := range differences {
 			first[index] = clampMoment(float64(step.Momentum*first[index]) + difference)
 			differences[index] = step.stepSize * first[index]
 		}
 	} else {
-		second := secondBuffer.loadMoments(step.previous.second, offset, len(differences))
+		second := secondBuffer.load(momentDType, step.secondMoments, offset, offset+len(differences))
 		for index, difference := range differences {
 			square := float64(difference * difference)
 			first[index] = clampMoment(float64(step.Momentum*first[index]) + float64((1-step.Momentum)*difference))
 			second[index] = clampMoment(float64(step.Beta2*second[index]) + float64((1-step.Beta2)*square))
 			differences[index] = step.stepSize * first[index] / (math.Sqrt(second[index]) + step.Tau)
 		}
-		momentDType.EncodeFloats(step.next.second[offset*momentDType.GetSize():], second)
+		momentDType.EncodeFloats(step.secondMoments[offset*momentDType.GetSize():], second)
 	}
-	momentDType.EncodeFloats(step.next.first[offset*momentDType.GetSize():], first)
-}
-
-// loadMoments returns count moments of data from offset. Without data it returns the zeros of the unused buffer.
-func (buffer *tile) loadMoments(data []byte, offset, count int) []float64 {
-	if len(data) == 0 {
-		return buffer[:count]
-	}
-	return buffer.load(momentDType, data, offset, offset+count)
+	momentDType.EncodeFloats(step.firstMoments[offset*momentDType.GetSize():], first)
 }
 
 // clampMoment keeps the state finite.
