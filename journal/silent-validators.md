@@ -14,7 +14,8 @@ The table has the busiest gateway's bytes, in hospitals, when 19 of 60 fail: the
 | 12 | 0.89 | 0.79 |
 
 With 4 of 13, which is all that earlier emulations ran, three gateways give 0.92, so they never showed it. The limit of three came from the time when each remote hospital had a chain of its own.
-Now a gateway's batch mixes hospitals, so a wide spread adds no batch once most gateways have one. When few fail it does, so a gateway gets at least five uploads.
+Now a gateway's batch mixes hospitals, so a wide spread adds no batch once most gateways have one. When few fail it does, so a hospital uses one gateway for five uploads, and at least two.
+In a copy of `foundation`, a minimum of three turned 12 uploads into 9 batches, each of which the slowest validators must receive.
 A first version took the hospital's size from its quota. A trial showed that the default quota is 50 for a hospital of one, so the size is now that on the roster.
 
 Each gateway now takes two uploads of a hospital at once, not four. That keeps 16 flows on the hospital's link, against 12 before and the 38 that [starved each other](failover.md#causes-and-options).

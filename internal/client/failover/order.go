@@ -100,8 +100,8 @@ const DownloadSpread = math.MaxInt
 // own, which costs as much as three uploads (journal/silent-validators.md).
 func ComputeUploadSpread(workstationCount int) int {
 	// minSpread keeps the hospital's link busy beside one slow path.
-	const minSpread, maxSpread, minUploadsPerGateway = 3, 8, 5
-	return min(max(minSpread, workstationCount/minUploadsPerGateway), maxSpread)
+	const minSpread, maxSpread, uploadsPerGateway = 2, 8, 5
+	return min(max(minSpread, (workstationCount+uploadsPerGateway-1)/uploadsPerGateway), maxSpread)
 }
 
 // SpreadOrder deals order into spread lists and joins them, starting with the list of the workstation at position.
