@@ -59,7 +59,8 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	key := client.key.GetPublicKey()
 	request := failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, PhaseEnd: options.phaseEnd, Spread: options.spread,
-		Position: binary.LittleEndian.Uint16(key[:]),
+		Position:    binary.LittleEndian.Uint16(key[:]),
+		IsSmallRead: options.uploadRound == nil && options.checkInRound == nil && options.spread == 0,
 	}
 	if round := options.uploadRound; round != nil {
 		request.SetUploadTimes(&round.opening.Opening, round.enrollment.Hospital)

@@ -64,6 +64,8 @@ type scriptedDriver struct {
 	behaviors []behavior
 	now       time.Time
 	events    []scriptedEvent
+	// isSmallRead is that of the request of runOperation.
+	isSmallRead bool
 }
 
 // trace describes one operation. Each element of attempts is INDEX@TIME, and probes holds indexes.
@@ -110,7 +112,7 @@ func (driver *scriptedDriver) runAfter(delay time.Duration, run func()) {
 
 // runOperation runs one operation until it is settled or timeout has passed.
 func (driver *scriptedDriver) runOperation(timeout time.Duration) *trace {
-	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: MinStallTimeout})
+	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: MinStallTimeout, IsSmallRead: driver.isSmallRead})
 	defer operation.Close()
 	result := &trace{}
 	start := driver.now

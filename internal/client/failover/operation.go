@@ -25,6 +25,8 @@ type Request struct {
 	GracePeriod, CheckInTimeout, DeliveryTime, MaxHoldTime time.Duration
 	// Spread, if not 0, is the number of other hospitals' validators that the hospital's workstations use at once.
 	Spread int
+	// IsSmallRead lets the first ready remote gateway serve, because the workstations need not select the same one.
+	IsSmallRead bool
 	// Position is uniform over the workstations of a hospital, and selects among those validators.
 	Position uint16
 	// hospitals gives the link rates by which an upload prefers one remote gateway to another.

@@ -160,7 +160,7 @@ func (operation *Operation) startReadyAttempts(now time.Time, order []*candidate
 		}
 		for _, earlier := range order[:index] {
 			timeout := ready.probeDuration + orderTimeout
-			if operation.machine.isBreakerOpen[earlier.gateway] {
+			if operation.machine.isBreakerOpen[earlier.gateway] || operation.request.IsSmallRead && !earlier.isLocal {
 				timeout = hedgeDelay
 			}
 			if earlier.state == candidateUnknown || earlier.isProbeAwaited(now, timeout, output) {

@@ -181,3 +181,12 @@ func TestOrdersFormALatinSquare(t *testing.T) {
 		t.Errorf("rows have %d and columns %d distinct entries, expected %d each", len(rows), len(columns), expected)
 	}
 }
+
+func TestSmallReadDoesNotWaitForTheTurnOfASilentGateway(t *testing.T) {
+	for isSmallRead, expected := range map[bool]string{false: "0@0s 2@3.46s", true: "0@0s 2@3.15s"} {
+		driver := newScriptedDriver(13)
+		driver.isSmallRead = isSmallRead
+		driver.setBehavior(silent, 0, 2)
+		requireAttempts(t, driver.runOperation(time.Minute), expected)
+	}
+}
