@@ -146,6 +146,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Testing the ledger](ledger-testing.md) | The lack of a CPU quota, by [flood-budgets.md](flood-budgets.md) |
 | [The independent promise check](promise-check.md) | The unexplained losses of credit, by [overload-after-outages.md](overload-after-outages.md) |
 | [Credit that was lost after outages](overload-after-outages.md) | |
+| [Overload must not feed itself](overload-feedback.md) | |
 | [Model review of the round's code](review-findings.md) | Repair and the close bound, by [close-bound.md](close-bound.md); unlimited requests, by [flood-budgets.md](flood-budgets.md); delayed batches, by [deadline-notices.md](deadline-notices.md#what-faulty-hospitals-could-do-to-a-deadline) |
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |

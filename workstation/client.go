@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
@@ -93,9 +94,10 @@ type Client struct {
 	// epochPolledUnixMillis is the time of the latest poll, or else of the founding, before which no epoch has ended.
 	epochPolledUnixMillis atomic.Int64
 	// offeredEpochs is the chain of a response that waits for the poll. Its gateway may be in no known epoch.
-	offeredEpochs atomic.Pointer[auditlog.Verifier]
-	epochPoll     singleflight.Group
-	refreshStart  sync.Once
+	offeredEpochs    atomic.Pointer[auditlog.Verifier]
+	epochPoll        singleflight.Group
+	unreadyRefreshes *rate.Limiter
+	refreshStart     sync.Once
 
 	mutex sync.Mutex
 	// round is the latest round; its secrets must outlive a second WaitForRound.
@@ -158,6 +160,7 @@ func NewClient(config Config) (*Client, error) {
 		enrollmentVotes: newEnrollmentVotes(config.Genesis, config.Key.private.GetPublicKey()),
 	}
 	client.epochPolledUnixMillis.Store(config.Genesis.foundedUnixMillis)
+	client.unreadyRefreshes = rate.NewLimiter(rate.Every(unreadyRefreshInterval), 1)
 	client.eraseStoredUpdates(config.Key)
 	client.pool = newPool(client, dial, dialer.SilenceTimeout)
 	return client, nil

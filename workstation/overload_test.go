@@ -61,3 +61,29 @@ func TestAttemptReusesTheConnectionOfItsProbe(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnGatewayThatIsNotReadyGetsFewHandshakes(t *testing.T) {
+	runSimulated(t, "no other gateway answers", func(t *testing.T) {
+		cluster := newCluster(t, 4, 1)
+		update := cluster.prepareUpdate()
+		order := cluster.listOrder()
+		cluster.setBehavior(beStalled, order[1:]...)
+		cluster.setBehavior(func(
+			_ context.Context, request *protocol.Request, _ func() *protocol.Response,
+		) (*protocol.Response, error) {
+			if request.Operation == protocol.GetStatus {
+				return &protocol.Response{Status: &protocol.Status{}}, nil
+			}
+			return protocol.Refuse(protocol.RefusalUnavailable, "the validator is catching up"), nil
+		}, order[0])
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, err := update.round.WaitForResult(ctx)
+		probeCount := len(cluster.listReceivers(protocol.GetStatus))
+		// The check-in, two refreshes, and the probes of each gateway need one connection each.
+		if err == nil || probeCount < 10 || cluster.dialCount > 7 {
+			t.Errorf("error is %v after %d probes and %d dials, expected a timeout, at least 10 and at most 7",
+				err, probeCount, cluster.dialCount)
+		}
+	})
+}

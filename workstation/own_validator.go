@@ -16,6 +16,10 @@ import (
 // diagnosisInterval separates log records that state the same failure of the own validator.
 const diagnosisInterval = time.Minute
 
+// unreadyRefreshInterval separates the requests for an opening to an own validator that is not ready. It may have been
+// replaced, but is usually in an outage, whose end a handshake and an opening for each workstation would delay.
+const unreadyRefreshInterval = 15 * time.Second
+
 var errUnknownHospital = errors.New("the hospital is not among the validators that this workstation knows")
 
 // diagnosisLog holds the latest failure of the own validator that the client has logged.
@@ -66,6 +70,9 @@ func (client *Client) recoverOwnValidator(ctx context.Context) error {
 	cause := errUnknownHospital
 	if isKnown {
 		cause = client.pool.getFailure(own)
+	}
+	if errors.Is(cause, errNotReady) && !client.unreadyRefreshes.Allow() {
+		return nil
 	}
 	mayHaveChanged := errors.Is(cause, transport.ErrWrongServerKey) || errors.Is(cause, errNotReady)
 	if mayHaveChanged || !isKnown && client.ownAddress != "" {

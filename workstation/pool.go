@@ -29,6 +29,7 @@ type dialFunc func(context.Context, validator) (connection, error)
 // pool holds a client's failover state machine and its idle connections, at most one for each validator.
 type pool struct {
 	dial           dialFunc
+	hospital       string
 	silenceTimeout time.Duration
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -50,7 +51,8 @@ func newPool(client *Client, dial dialFunc, silenceTimeout time.Duration) *pool 
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return &pool{
-		dial: dial, silenceTimeout: silenceTimeout, ctx: ctx, cancel: cancel, machine: machine,
+		hospital: client.hospital,
+		dial:     dial, silenceTimeout: silenceTimeout, ctx: ctx, cancel: cancel, machine: machine,
 		changed: make(chan struct{}), idleConnections: map[validator]connection{}, failures: map[validator]error{},
 	}
 }
@@ -98,13 +100,14 @@ func (pool *pool) takeIdleConnection(target validator) connection {
 	return idle
 }
 
-// releaseConnection needs the mutex. It keeps released, which may be nil, for the next exchange unless failure is set.
+// releaseConnection needs the mutex. It keeps released, which may be nil, for the next exchange unless failure has made
+// it unusable. An own gateway that is not ready is probed again and again, and must not pay a handshake each time.
 func (pool *pool) releaseConnection(target validator, released connection, failure error) {
 	pool.failures[target] = failure
 	if released == nil {
 		return
 	}
-	if failure != nil {
+	if failure != nil && (!errors.Is(failure, errNotReady) || target.Hospital != pool.hospital) {
 		released.Close()
 		return
 	}

@@ -42,7 +42,7 @@ func isLightGateway(role, directory string) (bool, error) {
 }
 
 func newRunCommand(role string) *cobra.Command {
-	var options validator.Options
+	options := validator.Options{ReadSchedulerTimes: validator.ReadSchedulerTimes}
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Run the " + role + " until SIGINT or SIGTERM",

@@ -43,6 +43,8 @@ type Config struct {
 	Tasks *host.TaskMonitor
 	// TimeoutFactor multiplies local timeouts, retry intervals and heartbeat intervals.
 	TimeoutFactor host.TimeoutFactor
+	// RunClock, if not nil, lengthens the timeouts of the ledger, the gateway and a due phase during an overload.
+	RunClock *host.RunClock
 	// Spool, if not nil, takes the updates with which a round would need more memory than WorkingSetBytes.
 	Spool           gateway.Spool
 	WorkingSetBytes int64

@@ -97,6 +97,7 @@ func (roles *roles) openGateway() {
 		Peers:             light.peers,
 		RequestUpdate:     light.updates.Request,
 		TimeoutFactor:     light.TimeoutFactor,
+		RunClock:          light.RunClock,
 		Spool:             light.Spool,
 		UpdateMemoryBytes: core.ComputeUpdateMemoryBytes(view.Context, roles.self, light.WorkingSetBytes),
 		Round:             view.Context,

@@ -97,7 +97,7 @@ func (node *Node) Start() error {
 	node.log = logstore.New(node.Store)
 	node.artifacts = artifact.NewCache(node.Host, node.Store)
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
-	scaledHost := node.TimeoutFactor.WrapHost(node.Host)
+	scaledHost := node.TimeoutFactor.WrapHost(node.RunClock.WrapHost(node.Host))
 	node.certifier = checkpoint.New(checkpoint.Config{
 		Host:          scaledHost,
 		Store:         node.Store,

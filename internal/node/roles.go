@@ -148,6 +148,7 @@ func (manager *roleManager) enterPhase() {
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.Self = roles.self
+	roles.timer.RunClock = manager.RunClock
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	roles.timer.IsVerifyingShardSince = roles.custodian.IsVerifyingShardSince
 	if state.Phase != protocol.PhaseRecovery {
@@ -160,6 +161,7 @@ func (manager *roleManager) enterPhase() {
 			Peers:             manager.peers,
 			RequestUpdate:     manager.requestUpdate,
 			TimeoutFactor:     manager.TimeoutFactor,
+			RunClock:          manager.RunClock,
 			Round:             state.Context,
 			Phase:             state.Phase,
 			Spool:             manager.Spool,

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"runtime"
+	"sync"
 	"time"
 )
 
@@ -23,15 +25,34 @@ func startLateTimer(ctx context.Context, delay time.Duration) (stop func(isAnswe
 	if !isSet {
 		return func(bool) {}
 	}
-	handled := make(chan struct{})
-	timer := time.AfterFunc(delay, func() {
-		handle(true, false)
-		close(handled)
+	// mutex guards the timer and both flags, and orders the two calls of handle.
+	var mutex sync.Mutex
+	var timer *time.Timer
+	var isStopped, isReported bool
+	mutex.Lock()
+	defer mutex.Unlock()
+	dueAt := time.Now().Add(delay)
+	timer = time.AfterFunc(delay, func() {
+		runtime.Gosched() // The reader of a heartbeat that has arrived may be in the run queue.
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case isStopped:
+		case time.Since(dueAt) >= maxSchedulingDelay:
+			// This process is starved of CPU, and a failover would add to that. The socket's timeout still applies.
+			dueAt = time.Now().Add(delay)
+			timer.Reset(delay)
+		default:
+			isReported = true
+			handle(true, false)
+		}
 	})
 	return func(isAnswered bool) {
-		isPunctual := timer.Stop()
-		if !isPunctual && isAnswered {
-			<-handled
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+		timer.Stop()
+		if isReported && isAnswered {
 			handle(false, false)
 		}
 	}

@@ -7,6 +7,7 @@
 //
 //   - Event loop, which runs all of node: 1. Owner: validator.Run. Ends: With the context, or at a storage failure.
 //   - Delay of the shutdown after a change of address: 1. Owner: validator.Run. Ends: With the event loop.
+//   - Sampler of the scheduler's times: 1. Owner: validator.Run. Ends: With the event loop.
 //   - Worker of Host.Go: 1 for each job. Owner: The event loop. Ends: With its job, whose completion is posted to the
 //     loop.
 //   - Workers of parallel.ForEach: Up to GOMAXPROCS for each call. Owner: The caller. Ends: Before the call returns.

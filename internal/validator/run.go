@@ -51,6 +51,8 @@ type Options struct {
 	// WrapHost decorates the host that the validator's logic uses. A result that is a MessageObserver also sees
 	// each incoming message.
 	WrapHost func(host.Host) host.Host
+	// ReadSchedulerTimes, if not nil, slows the run clock during an overload. Virtual time needs nil.
+	ReadSchedulerTimes func() SchedulerTimes
 }
 
 // MessageObserver is called on the event loop before a peer's message is handled.
@@ -211,6 +213,16 @@ func runNode(
 	nodeConfig.Host, nodeConfig.Store = loop, disk
 	if options.WrapHost != nil {
 		nodeConfig.Host = options.WrapHost(loop)
+	}
+	if options.ReadSchedulerTimes != nil {
+		clock := &host.RunClock{}
+		nodeConfig.RunClock = clock
+		loop.runGuarded(func() {
+			loop.sampleSlowdown(options.ReadSchedulerTimes, func(slowdown float64) {
+				clock.SetSlowdown(time.Now(), slowdown)
+				clients.IsStarved.Store(slowdown > 1)
+			})
+		})
 	}
 	nodeConfig.ReadCPUTimes = readCPUTimes
 	nodeConfig.MeasureFreeDiskBytes = func() (uint64, error) {

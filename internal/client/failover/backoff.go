@@ -1,6 +1,12 @@
 package failover
 
-import "time"
+import (
+	"slices"
+	"time"
+)
+
+// maxSplitBackoff replaces maxBackoff while the validators have no quorum and an own gateway holds the request.
+const maxSplitBackoff = 30 * time.Second
 
 // backoff spaces retries by delays that double from hedgeDelay to maxBackoff.
 type backoff struct {
@@ -17,4 +23,23 @@ func (machine *Machine) extendBackoff(now time.Time, extended *backoff) {
 // addJitter returns between half of delay and delay, so that workstations that failed together do not retry together.
 func (machine *Machine) addJitter(delay time.Duration) time.Duration {
 	return delay - time.Duration(machine.config.Random.Int64N(int64(delay/2)))
+}
+
+func (operation *Operation) extendOutageBackoff(now time.Time) {
+	operation.machine.extendBackoff(now, &operation.outageBackoff)
+	delay := min(max(now.Sub(operation.outageStartedAt)/2, hedgeDelay), maxSplitBackoff)
+	operation.splitRetryAt = now.Add(operation.machine.addJitter(delay))
+}
+
+// getOutageRetryTime returns when to probe the next remote gateway. In a split, each probe costs a validator a TLS
+// handshake, and those in progress at its end would delay the validators' own. The own gateway's heartbeats report that
+// end, so the other gateways matter only if it stays isolated.
+func (operation *Operation) getOutageRetryTime() time.Time {
+	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
+		return open.IsAtOwnGateway() && !open.silentSince.IsZero() && !open.isOnlyLate
+	})
+	if isHeld && operation.isSplitConfirmed && operation.splitRetryAt.After(operation.outageBackoff.retryAt) {
+		return operation.splitRetryAt
+	}
+	return operation.outageBackoff.retryAt
 }

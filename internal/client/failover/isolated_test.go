@@ -49,3 +49,30 @@ func TestIsolatedOwnGatewayServesBesideAnUnusableStandby(t *testing.T) {
 		}
 	}
 }
+
+// In a split, the own gateway holds the request and states in its heartbeats that it is not ready.
+func TestProbesBecomeRareInASplitAndResumeWithoutTheOwnGateway(t *testing.T) {
+	const splitDuration = 10 * time.Minute
+	driver := newScriptedDriver(60)
+	driver.setBehavior(stalled, 0, 1)
+	driver.setBehavior(isolated, 1, 30)
+	driver.setBehavior(silent, 30, 60)
+	var held *Attempt
+	driver.runAfter(time.Second, func() {
+		held = driver.machine.operations[0].attempts[0]
+		held.RecordSilence(driver.now, true)
+	})
+	driver.runAfter(splitDuration, func() {
+		driver.setBehavior(dead, 0, 1)
+		driver.setBehavior(healthy, 1, 60)
+		held.Finish(driver.now, VerdictFailed)
+	})
+	result := driver.runOperation(splitDuration + maxBackoff + time.Second)
+	if !result.isSettled {
+		t.Errorf("the attempts are %v, expected another within %v of the own gateway's end", result.attempts, maxBackoff)
+	}
+	// The first search probes n−q+1 validators.
+	if maxCount := 21 + int(splitDuration/(15*time.Second)); max(len(result.probes), result.refreshCount) > maxCount {
+		t.Errorf("%d probes and %d refreshes, expected at most %d", len(result.probes), result.refreshCount, maxCount)
+	}
+}

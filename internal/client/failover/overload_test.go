@@ -36,3 +36,30 @@ func TestRefusalsOfOthersDoNotEndAnUploadAtAnOverloadedOwnGateway(t *testing.T) 
 		}
 	}
 }
+
+func TestLateUploadAwaitsTheAnswerOfASlowOwnGateway(t *testing.T) {
+	driver := newScriptedDriver(4)
+	own := driver.order[0]
+	driver.machine.FinishProbe(startTime, own, VerdictSilent)
+	operation := driver.machine.StartOperation(Request{
+		Round: 1, Timeout: time.Hour, GracePeriod: 10 * time.Second, DeliveryTime: time.Second, PhaseEnd: startTime,
+	})
+	operation.Advance(startTime)
+	for _, gateway := range driver.order[1:] {
+		refusal := protocol.Refusal{Code: protocol.RefusalLate}
+		operation.StartAttempt(startTime, gateway).FinishWithRefusal(startTime, refusal)
+	}
+	now := startTime.Add(2 * time.Second)
+	if operation.Advance(now).Refusal != nil {
+		t.Fatal("the upload ends during the probe of the own gateway")
+	}
+	driver.machine.FinishProbe(now, own, VerdictSucceeded)
+	output := operation.Advance(now)
+	if output.Refusal != nil || len(output.Attempts) != 1 || output.Attempts[0].Gateway != own {
+		t.Fatalf("output is %+v, expected one attempt at the own gateway", output)
+	}
+	output.Attempts[0].FinishWithRefusal(now, protocol.Refusal{Code: protocol.RefusalLate})
+	if operation.Advance(now).Refusal == nil {
+		t.Error("the upload goes on after the own gateway's refusal")
+	}
+}

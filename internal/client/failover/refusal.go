@@ -74,6 +74,9 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 		timeout = min(timeout, checkInTimeout/3)
 	}
 	isExpired := output.hasPassed(now, operation.refusedAt.Add(timeout))
+	if !isExpired {
+		isHeld = operation.askLocalGateways(now, output) || isHeld
+	}
 	switch {
 	case isAwaited && isExpired:
 		operation.discardRefusals()
@@ -81,6 +84,23 @@ func (operation *Operation) reportAgreedRefusal(now time.Time, output *Output) {
 	case !isAwaited && (!isHeld || isExpired):
 		output.Refusal = operation.agreedRefusal
 	}
+}
+
+// askLocalGateways reports whether an own gateway has yet to answer an upload that the others refuse as late. After an
+// overload it takes the upload all the same, and may be slower to say so than they are.
+func (operation *Operation) askLocalGateways(now time.Time, output *Output) (isPending bool) {
+	if operation.agreedRefusal.Code != protocol.RefusalLate || operation.request.DeliveryTime == 0 {
+		return false
+	}
+	config := &operation.machine.config
+	for _, gateway := range config.GetTopology().LocalGateways {
+		local := operation.getCandidate(gateway)
+		operation.startReadyAttempts(now, []*candidate{local}, output)
+		isPending = isPending || local.isProbeAwaited(now, config.SilenceTimeout, output)
+	}
+	return isPending || slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
+		return open.IsAtOwnGateway() && !open.isRefused && open.silentSince.IsZero()
+	})
 }
 
 // discardRefusals asks the other hospitals again, which now prove the end of the round if it is over.

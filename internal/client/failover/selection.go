@@ -217,11 +217,12 @@ func (operation *Operation) probeCandidate(now time.Time, probed *candidate, out
 func (operation *Operation) searchDuringOutage(now time.Time, remote []*candidate, output *Output) {
 	if !operation.isInOutage {
 		operation.isInOutage = true
-		operation.machine.extendBackoff(now, &operation.outageBackoff)
+		operation.outageStartedAt = now
+		operation.extendOutageBackoff(now)
 	}
-	if !now.Before(operation.outageBackoff.retryAt) {
+	if !now.Before(operation.getOutageRetryTime()) {
 		output.NeedsTopologyRefresh = true
-		operation.machine.extendBackoff(now, &operation.outageBackoff)
+		operation.extendOutageBackoff(now)
 		idle := slices.DeleteFunc(remote, func(listed *candidate) bool {
 			return listed.state != candidateUnknown && !listed.hasFailed()
 		})
@@ -232,7 +233,7 @@ func (operation *Operation) searchDuringOutage(now time.Time, remote []*candidat
 			operation.probeCandidate(now, oldest, output)
 		}
 	}
-	output.wakeBy(operation.outageBackoff.retryAt)
+	output.wakeBy(operation.getOutageRetryTime())
 }
 
 func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, duration time.Duration) {
@@ -242,6 +243,9 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 	}
 	// A gateway with a slow link or a hung disk is not ready so that its standby serves, but it may still earn credit.
 	isFallback := verdict == VerdictIsolated && probed.isLocal && operation.isInOutage
+	if verdict == VerdictIsolated && !probed.isLocal {
+		operation.isSplitConfirmed = true
+	}
 	if verdict != VerdictSucceeded && !isFallback {
 		probed.state = candidateProbeFailed
 		return
@@ -257,6 +261,7 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 // endOutage repeats the search from the start of the order, so that the hospital's workstations meet at one gateway.
 func (operation *Operation) endOutage() {
 	operation.isInOutage = false
+	operation.isSplitConfirmed = false
 	for _, listed := range operation.candidates {
 		switch {
 		case listed.state != candidateProbeFailed:

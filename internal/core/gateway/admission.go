@@ -34,8 +34,9 @@ func (gateway *Gateway) admit(
 
 // findRefusal returns why submission cannot be admitted, or nil.
 func (gateway *Gateway) findRefusal(submission *Submission, isRepeated bool) *protocol.Response {
-	lateRefusal := gateway.submissions.findLateUploadRefusal(submission.workstation, isRepeated)
 	isRemote := gateway.isRemote(submission.hospital)
+	lateRefusal := gateway.submissions.findLateUploadRefusal(submission.workstation,
+		isRepeated || !isRemote && gateway.acceptsLateUploads())
 	switch {
 	case gateway.Round.Directory.GetEligibleHospital(submission.workstation) < 0:
 		return protocol.Refuse(protocol.RefusalInvalid,

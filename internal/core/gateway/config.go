@@ -26,6 +26,8 @@ type Config struct {
 	RequestUpdate func(delay time.Duration)
 	// TimeoutFactor multiplies local timeouts and retry intervals.
 	TimeoutFactor host.TimeoutFactor
+	// RunClock, if not nil, measures all timeouts and intervals of the gateway.
+	RunClock *host.RunClock
 	// Spool takes the updates that exceed UpdateMemoryBytes. With nil, all updates are kept in memory.
 	Spool             Spool
 	UpdateMemoryBytes int64
@@ -80,5 +82,6 @@ type Peers interface {
 	GetReceiveRate(validator identity.PublicKey) host.Rate
 	GetQuorumReceiveRate(committee *identity.Committee) host.Rate
 	FindDueTime(committee *identity.Committee, round uint64, phase protocol.Phase) (dueAt time.Time, isFound bool)
+	IsWorkWidespread(committee *identity.Committee, round uint64, phase protocol.Phase) bool
 	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isRemote bool) int
 }

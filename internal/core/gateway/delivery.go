@@ -106,10 +106,10 @@ func (deliverer *deliverer) startDelivery(sealed *bundle, outgoing *delivery) {
 	outgoing.announcements = nil
 }
 
-// GetDeadline implements relay.Owner.
-func (deliverer *deliverer) GetDeadline() time.Time {
+// GetRemainingTime implements relay.Owner.
+func (deliverer *deliverer) GetRemainingTime() time.Duration {
 	_, deadline := deliverer.Timer.GetWindow()
-	return deadline
+	return deadline.Sub(deliverer.Host.Now())
 }
 
 // IsCertificatePending implements relay.Owner.

@@ -23,7 +23,8 @@ const (
 
 // IsBusy reports whether the gateway holds or awaits a check-in or an update that it still expects to be finalized.
 func (gateway *Gateway) IsBusy() bool {
-	if gateway.Timer.AwaitsRepeatedUploads() && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
+	expectsSubmissions := gateway.Timer.AwaitsRepeatedUploads() || gateway.expectsDelayedSubmissions()
+	if expectsSubmissions && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
 		return true
 	}
 	return slices.ContainsFunc(gateway.submissions.admitted, gateway.submissions.isLive) ||

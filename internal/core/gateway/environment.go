@@ -13,6 +13,7 @@ import (
 type environment struct {
 	Config
 	bounds   membership.DrainBounds
+	view     *runClockView
 	isClosed bool
 	// batchEstimates caches the results of countRequiredBatches.
 	batchEstimates map[identity.HospitalIndex]batchEstimate
@@ -32,7 +33,7 @@ func (environment *environment) getGraceStart() time.Time {
 
 func (environment *environment) isUploadLate() bool {
 	return environment.Phase == protocol.PhaseSubmit && environment.isDue() &&
-		!environment.Timer.AwaitsRepeatedUploads()
+		!environment.Timer.AwaitsRepeatedUploads() && !environment.isDeadlineExtended()
 }
 
 func (environment *environment) getGracePeriod() time.Duration {

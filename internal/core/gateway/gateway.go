@@ -31,13 +31,16 @@ type Gateway struct {
 	sealer      *sealer
 	// fetcher gets the shards of the heads that were made before a restart.
 	fetcher *repair.Fetcher
+	// wasWorkWidespread is set once f+1 validators have been busy after the deadline.
+	wasWorkWidespread bool
 }
 
 // New returns the gateway of config.Phase.
 func New(config Config) *Gateway {
+	config, view := applyRunClock(config)
 	shared := &environment{
 		Config: config, bounds: config.Round.GetDrainBounds().WithSplitCount(config.Roster.GetSplitCount()),
-		batchEstimates: map[identity.HospitalIndex]batchEstimate{},
+		batchEstimates: map[identity.HospitalIndex]batchEstimate{}, view: view,
 	}
 	submissions := &submissionList{
 		environment: shared, byWorkstation: map[uint32][]*Submission{}, failureCounts: map[uint32]int{},
@@ -98,6 +101,7 @@ func (gateway *Gateway) Close() {
 
 // Update advances all work after a change of the ledger's state or of the time.
 func (gateway *Gateway) Update() {
+	gateway.observeWidespreadWork()
 	for _, submission := range slices.Clone(gateway.submissions.admitted) {
 		switch {
 		case gateway.isFinalized(submission):

@@ -80,3 +80,17 @@ func (gateway *Gateway) IsComputing() bool {
 			submissions.getLateWaitTime(submission) < responseTimeFactor*submissions.maxLateResponseTime
 	})
 }
+
+func (gateway *Gateway) observeWidespreadWork() {
+	gateway.wasWorkWidespread = gateway.wasWorkWidespread || gateway.isDue() &&
+		gateway.Peers.IsWorkWidespread(gateway.Round.Committee, gateway.Round.Domain.Round, gateway.Phase)
+}
+
+// acceptsLateUploads reports whether the deadline has passed while many hospitals were still uploading, and a short
+// batch still fits the bound. The cause may be an overload of the workstations, which no gateway can measure. A refusal
+// would add to it, because each workstation then asks f+1 validators. The phase still ends once all are drained.
+func (gateway *Gateway) acceptsLateUploads() bool {
+	hospital := &gateway.Round.Membership.Hospitals[gateway.Hospital]
+	return gateway.wasWorkWidespread && gateway.bounds.GetBatchTime(hospital) <= gateway.getGracePeriod() &&
+		gateway.Host.Now().Before(gateway.computeLastSealTime())
+}

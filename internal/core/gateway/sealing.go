@@ -113,6 +113,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	start, deadline := sealer.Timer.GetWindow()
 	graceEnd := deadline.Add(sealer.getGracePeriod())
 	limit := max(1, sealer.slots.getSlotLimit(sealer.getAccount(hospital)))
+	freeSlotCount := sealer.slots.countFreeSlots(hospital)
 	rule := sealingRule{
 		origin: sealer.createdAt,
 		// At this interval, the slots last for the whole phase.
@@ -121,8 +122,8 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		minPause:      sealer.TimeoutFactor.Scale(maxLag),
 		maxSize:       sealer.maxBundleSize,
 		graceEnd:      graceEnd,
-		freeSlotCount: sealer.slots.countFreeSlots(hospital),
-		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital),
+		freeSlotCount: freeSlotCount,
+		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital, freeSlotCount),
 	}
 	if !sealer.isRemote(hospital) {
 		validatorCount := len(sealer.Round.Committee.Keys)

@@ -99,7 +99,7 @@ func (list *submissionList) listWaitingHospitals() []identity.HospitalIndex {
 
 // isCollectingCheckIns reports, after the deadline, whether the next group of hospital waits for more submissions.
 // Sealing each submission as it becomes ready would exhaust the limit.
-func (list *submissionList) isCollectingCheckIns(hospital identity.HospitalIndex) bool {
+func (list *submissionList) isCollectingCheckIns(hospital identity.HospitalIndex, freeSlotCount int) bool {
 	dueTime := list.Timer.GetDueTime()
 	var oldest *Submission
 	for _, submission := range list.admitted {
@@ -114,8 +114,9 @@ func (list *submissionList) isCollectingCheckIns(hospital identity.HospitalIndex
 	if oldest == nil || !oldest.requestedAt.After(dueTime) {
 		return false
 	}
-	// The wait doubles from group to group, so that a few groups span the grace period.
-	delay := max(list.TimeoutFactor.Scale(maxLag), oldest.requestedAt.Sub(dueTime))
+	// The wait doubles from group to group, so that the remaining slots span the grace period.
+	delay := max(list.TimeoutFactor.Scale(maxLag), oldest.requestedAt.Sub(dueTime),
+		list.getGracePeriod()>>max(1, freeSlotCount))
 	return list.Host.Now().Sub(oldest.requestedAt) < delay
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // Schedule decides when a process sends its heartbeats.
@@ -19,7 +20,10 @@ func (schedule *Schedule) Advance(now, deadline time.Time, status Status, factor
 	interval := factor.Scale(IdleInterval)
 	// Peers delay their notices for a busy gateway, so they must learn of new work before the deadline.
 	hasUrgentWork := status.IsBusy && !sent.IsBusy && deadline.Sub(now) < interval
-	if status.IsBusy || status.HasExpired() {
+	// Long before the upload deadline no notice depends on the work, and n² heartbeats a second would slow it down. In
+	// check-in, the heartbeats of a light gateway also fetch the events that it lacks.
+	isEarlyUpload := status.Phase == protocol.PhaseSubmit && deadline.Sub(now) >= interval
+	if status.IsBusy && !isEarlyUpload || status.HasExpired() {
 		interval = factor.Scale(BusyInterval)
 	}
 	isUrgent := hasUrgentWork || status.IsDue && !sent.IsDue || sent.IsBusy && !status.IsBusy ||

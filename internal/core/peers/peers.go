@@ -16,7 +16,7 @@ import (
 const (
 	// IdleInterval separates the heartbeats of an idle validator.
 	IdleInterval = 2 * time.Second
-	// BusyInterval separates those of one that is busy or due.
+	// BusyInterval separates those of one that is due, or busy other than long before the upload deadline.
 	BusyInterval = time.Second
 	// ContactTimeout is how long after its last heartbeat a peer counts as connected.
 	ContactTimeout = 5 * time.Second
@@ -214,4 +214,9 @@ func (table *Table) IsAnyBusy(gateways []identity.PublicKey, round uint64, phase
 		return peer.status.AnnouncesWork(round, phase) &&
 			now.Sub(peer.receivedAt) < table.timeoutFactor.Scale(busyTimeout)
 	})
+}
+
+// IsWorkWidespread reports whether f+1 validators, and so an honest one, are busy in phase of round.
+func (table *Table) IsWorkWidespread(committee *identity.Committee, round uint64, phase protocol.Phase) bool {
+	return table.IsConfirmed(committee, func(status Status) bool { return status.IsBusyIn(round, phase) })
 }

@@ -21,8 +21,8 @@ const (
 
 // Owner is the gateway of a Sender.
 type Owner interface {
-	// GetDeadline returns that of the uploads.
-	GetDeadline() time.Time
+	// GetRemainingTime returns the time until the deadline of the uploads. The owner's clock may be another.
+	GetRemainingTime() time.Duration
 	// IsCertificatePending reports whether a delivered batch lacks its certificate.
 	IsCertificatePending() bool
 }
@@ -77,7 +77,7 @@ func (sender *Sender) IsUseful(owner Owner) bool {
 }
 
 func (sender *Sender) isDeadlineNear(owner Owner) bool {
-	return owner.GetDeadline().Sub(sender.Host.Now()) < sender.TimeoutFactor.Scale(fallbackTime)
+	return owner.GetRemainingTime() < sender.TimeoutFactor.Scale(fallbackTime)
 }
 
 func (sender *Sender) computeDirectTime() time.Duration {

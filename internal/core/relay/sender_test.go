@@ -22,7 +22,7 @@ type senderTest struct {
 	isCertified bool
 }
 
-func (test *senderTest) GetDeadline() time.Time { return test.deadline }
+func (test *senderTest) GetRemainingTime() time.Duration { return test.deadline.Sub(test.Now()) }
 
 func (test *senderTest) IsCertificatePending() bool { return !test.isCertified }
 

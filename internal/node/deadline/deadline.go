@@ -36,6 +36,8 @@ type Timer struct {
 	// IsVerifyingShardSince and IsGatewayComputing describe the local work that the dropout notice waits for.
 	IsVerifyingShardSince func(start time.Time) bool
 	IsGatewayComputing    func() bool
+	// RunClock, if not nil, measures the grace period and the silence of gateways.
+	RunClock *host.RunClock
 
 	host   host.Host
 	store  store.Store
@@ -69,9 +71,11 @@ type Timer struct {
 	// overloadPause is the part of gracePause that local computation has caused, and overloadCredit what remains of
 	// its extension.
 	overloadPause, overloadCredit time.Duration
-	stall                         ledgerStall
-	bounds                        membership.DrainBounds
-	holds                         []identity.HospitalIndex
+	// starvedTime is that of RunClock at updatedAt.
+	starvedTime time.Duration
+	stall       ledgerStall
+	bounds      membership.DrainBounds
+	holds       []identity.HospitalIndex
 	// remoteUploadCount and remoteSendTime are maxima over the hospitals that have no gateway after the deadline.
 	remoteUploadCount int
 	remoteSendTime    time.Duration
@@ -145,13 +149,14 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 	}
 	elapsed := now.Sub(timer.updatedAt)
 	timer.updatedAt = now
+	starved := timer.measureStarvedTime(elapsed)
 	isInOutage := timer.isInOutage(elapsed)
 	if !timer.startedAt.IsZero() {
 		timer.resumption.Update(now, timer.peers, !timer.peers.IsHeardByQuorum(timer.state.Committee))
 	}
-	timer.excuseSilence(elapsed, isInOutage)
+	timer.excuseSilence(elapsed, starved, isInOutage)
 	if timer.IsDue() {
-		timer.pauseGracePeriod(elapsed, isInOutage)
+		timer.pauseGracePeriod(elapsed, starved, isInOutage)
 		timer.chargeTimeLimit(now)
 		return
 	}

@@ -69,9 +69,9 @@ func (timer *Timer) updateGracePeriod(own peers.Status) (isWaiting bool) {
 // beyond the partition cannot announce one. Its second half, in which certificates form, also waits until this
 // validator has answered the check-in groups of the first. A faulty gateway gains no more than the time to verify its
 // limit of groups, and nothing by sending them slowly.
-func (timer *Timer) pauseGracePeriod(elapsed time.Duration, isInOutage bool) {
+func (timer *Timer) pauseGracePeriod(elapsed, starved time.Duration, isInOutage bool) {
 	hasBacklog := timer.isGroupPending != nil && timer.isGroupPending()
-	isOverloaded := timer.updateOverload(elapsed)
+	isOverloaded := timer.updateOverload(elapsed - starved)
 	if !timer.isPaused && !timer.peers.HasRecentQuorum(timer.state.Committee) {
 		// The outage began at the last heartbeats.
 		elapsed = min(elapsed+timer.peers.ScaleTimeout(peers.OverdueTimeout), timer.getUsedGrace(timer.updatedAt))
@@ -81,6 +81,8 @@ func (timer *Timer) pauseGracePeriod(elapsed time.Duration, isInOutage bool) {
 	timer.isPaused = hasBacklog || isOverloaded || isInOutage || isDiskStalled
 	if timer.isPaused {
 		timer.gracePause += elapsed
+	} else {
+		timer.gracePause += starved
 	}
 }
 

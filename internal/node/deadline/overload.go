@@ -14,6 +14,13 @@ func (timer *Timer) computeMaxShardWorkTime() time.Duration {
 	return timer.peers.ScaleTimeout(time.Second + time.Duration(timer.state.Layout.GetShardLength())*timePerElement)
 }
 
+// measureStarvedTime returns the part of elapsed, the time since the last update, that the run clock has not counted.
+func (timer *Timer) measureStarvedTime(elapsed time.Duration) time.Duration {
+	previous := timer.starvedTime
+	timer.starvedTime = timer.RunClock.GetStarvedTime(timer.updatedAt)
+	return min(timer.starvedTime-previous, elapsed) // The first difference includes the earlier phases.
+}
+
 // updateOverload reports whether local computation has paused the grace period of the uploads for the last elapsed.
 // Notices need a quorum, so the phase stays open only while more than n−q validators are overloaded or withhold theirs.
 func (timer *Timer) updateOverload(elapsed time.Duration) (isPaused bool) {

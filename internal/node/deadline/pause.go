@@ -31,12 +31,14 @@ func (timer *Timer) isInOutage(elapsed time.Duration) bool {
 }
 
 // excuseSilence keeps an outage from counting as the silence of the gateways, whose links may return after a quorum's.
-func (timer *Timer) excuseSilence(elapsed time.Duration, isInOutage bool) {
+func (timer *Timer) excuseSilence(elapsed, starved time.Duration, isInOutage bool) {
 	if isInOutage && !timer.wasInOutage && !timer.peers.HasRecentQuorum(timer.state.Committee) {
 		elapsed += timer.peers.ScaleTimeout(peers.OverdueTimeout) // The outage began at the last heartbeats.
 	}
 	if isInOutage {
 		timer.peers.ExcuseSilence(elapsed)
+	} else {
+		timer.peers.ExcuseSilence(starved) // The failover of a silent gateway's workstations needs this process too.
 	}
 	timer.wasInOutage = isInOutage
 }

@@ -4,39 +4,29 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
-	"tavora.example/fedledger/internal/wire"
 )
 
-// The timers of f+1 validators run only every 600 ms, from just after the deadline on, while a faulty gateway announces
-// work without end. They may be too slow to verify a punctual batch, so the uploads stay open.
-func TestGracePeriodResumesWhenStarvedValidatorsRecover(t *testing.T) {
-	t.Parallel()
-	const updateInterval = 600 * time.Millisecond
-	cluster := newOutageCluster(t)
-	_, deadline := cluster.startUploads()
-	cluster.RunFor(deadline.Sub(cluster.GetTime()) - time.Second)
-	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		if envelope.From == outageValidatorCount && envelope.Message.Kind == wire.KindPeerStatus {
-			envelope.Message = wire.NewMessage(wire.KindPeerStatus, peers.Status{
-				Epoch: 1, Round: 1, Phase: protocol.PhaseSubmit, IsDue: true, IsBusy: true,
-			})
-		}
+func TestLiarHoldsAStarvedPhaseForItsBoundOnTheRunClock(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations[1:]...)
+	announceWork(cluster, 3)
+	cluster.SetSlowdown(1000 * host.MaxSlowdown)
+	isOpen := func() bool {
+		status := cluster.Validators[0].Node.GetStatus()
+		return status.Round == 1 && status.Phase == protocol.PhaseSubmit
 	}
-	cluster.RunFor(time.Second + updateInterval)
-	settings := &cluster.Genesis.Membership.Settings
-	limit := 2*time.Duration(settings.GracePeriod) + settings.GetMaxOverloadPause()
-	for cluster.GetTime().Sub(deadline) < limit {
-		cluster.resumeAt = cluster.GetTime().Add(updateInterval)
-		cluster.RunFor(updateInterval)
+	bound := host.MaxSlowdown * cluster.GetUploadBound(3)
+	cluster.RunFor(bound)
+	if !isOpen() {
+		t.Fatalf("the uploads have ended within %v, expected a busy gateway to get that time", bound)
 	}
-	if status := cluster.Validators[2].Node.GetStatus(); status.Round != 1 || status.Phase != protocol.PhaseSubmit {
-		t.Fatalf("the ledger is in phase %v of round %d, expected the uploads of round 1", status.Phase, status.Round)
-	}
-	cluster.RunFor(cluster.GetUploadBound(outageValidatorCount) + time.Second)
-	if round := cluster.Validators[2].Node.GetStatus().Round; round != 2 {
-		t.Errorf("round=%d one bound after the overload, expected 2", round)
+	cluster.RunFor(nodetest.PhaseTimeout + 5*time.Second)
+	if isOpen() {
+		t.Errorf("the uploads are open 5s after the bound of %v", bound)
 	}
 }

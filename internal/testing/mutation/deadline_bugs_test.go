@@ -19,7 +19,7 @@ var deadlineBugs = []bug{{
 	detectors: []string{"core/gateway.TestFaultyGatewayCannotHoldCheckInOpenWithGroups"},
 }, {
 	name: "check-ins after the deadline are sealed singly", file: "core/gateway/sealing.go",
-	original: " && !sealer.submissions.isCollectingCheckIns(hospital)", replacement: "",
+	original: " && !sealer.submissions.isCollectingCheckIns(hospital, freeSlotCount)", replacement: "",
 	detectors: []string{"core/gateway.TestCheckInsAroundTheDeadlineDoNotExhaustTheSlots"},
 }, {
 	name: "disconnection drops a check-in", file: "core/gateway/submission.go",

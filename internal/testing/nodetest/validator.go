@@ -55,6 +55,7 @@ type Validator struct {
 
 	cluster   *Cluster
 	isStandby bool
+	runClock  host.RunClock
 	// extraWorkTime is that of the message or timer being handled.
 	extraWorkTime time.Duration
 }
@@ -82,6 +83,7 @@ func (validator *Validator) Start() {
 		SetAccess:    func(access *core.Access) { validator.Access = access },
 		TrustStore:   &validator.TrustStore,
 
+		RunClock:        &validator.runClock,
 		BootstrapPeer:   validator.BootstrapPeer,
 		Spool:           validator.Spool,
 		WorkingSetBytes: validator.WorkingSetBytes,

@@ -133,7 +133,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			return err
 		case now := <-timer.C:
 			delay := min(client.server.TimeoutFactor.Scale(protocol.HeartbeatInterval), transport.MaxHeartbeatDelay)
-			if now.Sub(startedAt) >= timeouts.SlowHeartbeatAfter &&
+			if client.server.IsStarved.Load() || now.Sub(startedAt) >= timeouts.SlowHeartbeatAfter &&
 				slices.Contains(longWaitOperations, exchange.operation) {
 				delay = transport.MaxHeartbeatDelay
 			}

@@ -79,6 +79,8 @@ type Server struct {
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.
 	TimeoutFactor host.TimeoutFactor
 	Timeouts      Timeouts
+	// IsStarved selects the longest interval between heartbeats, which then cost less and are less often late.
+	IsStarved atomic.Bool
 
 	// readyUntil is nil before the first ReportReadiness.
 	readyUntil atomic.Pointer[time.Time]

@@ -61,7 +61,7 @@ func RunByzantineValidator(ctx context.Context, layout localcluster.Layout, inde
 	}()
 	err = validator.Run(ctx, validator.Options{
 		Directory: directory, Listener: adversary.WrapListener(listener), WrapHost: adversary.WrapHost,
-		IsLightGateway: founding.IsLightGateway(directory),
+		IsLightGateway: founding.IsLightGateway(directory), ReadSchedulerTimes: validator.ReadSchedulerTimes,
 	})
 	return errors.Join(err, context.Cause(ctx))
 }

@@ -1,0 +1,9 @@
+package nodetest
+
+// SetSlowdown makes the run clock of each validator slowdown times slower than the virtual time, as an overload does.
+// The test itself delays the work.
+func (cluster *Cluster) SetSlowdown(slowdown float64) {
+	for _, validator := range cluster.Validators {
+		validator.runClock.SetSlowdown(cluster.GetTime().Add(validator.ClockOffset), slowdown)
+	}
+}

@@ -1,0 +1,60 @@
+package validator
+
+import (
+	"math"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	schedulerSampleInterval = 500 * time.Millisecond
+	// toleratedSlowdown is within the margins of all timeouts, so a process that is merely busy keeps the wall clock.
+	toleratedSlowdown = 2
+)
+
+// SchedulerTimes holds the time that all threads of the process have run, and have waited for a CPU.
+type SchedulerTimes struct{ Running, Waiting time.Duration }
+
+// ReadSchedulerTimes returns zeros on a system without /proc.
+func ReadSchedulerTimes() (times SchedulerTimes) {
+	threads, _ := procfs.AllThreads(os.Getpid()) // It returns no thread with an error.
+	for _, thread := range threads {
+		statistics, _ := thread.Schedstat() // A thread that has ended counts as zero.
+		times.Running += time.Duration(statistics.RunningNanoseconds)
+		times.Waiting += time.Duration(statistics.WaitingNanoseconds)
+	}
+	return times
+}
+
+// computeSlowdown returns the argument of host.RunClock.SetSlowdown for the times that were added during elapsed.
+// Only the kernel measures them, so no message can slow the clock of a process that has a free core.
+func computeSlowdown(added SchedulerTimes, elapsed time.Duration) float64 {
+	if added.Waiting <= 0 || added.Running < 0 || elapsed <= 0 {
+		return 1
+	}
+	// The waits of threads overlap. The first factor estimates the share of elapsed in which any thread waited, and is
+	// small for an idle process. The second is small for a process whose other threads ran meanwhile.
+	starvedShare := -math.Expm1(-added.Waiting.Seconds()/elapsed.Seconds()) *
+		added.Waiting.Seconds() / (added.Waiting + added.Running).Seconds()
+	return 1 / (1 - starvedShare) / toleratedSlowdown
+}
+
+// sampleSlowdown calls report on the loop with each slowdown that readTimes shows, until the loop stops.
+func (loop *eventLoop) sampleSlowdown(readTimes func() SchedulerTimes, report func(slowdown float64)) {
+	previous, previousAt := readTimes(), time.Now()
+	for {
+		// The samples fall on multiples of the clock, like the node's ticks, so they share a wake-up.
+		select {
+		case <-time.After(schedulerSampleInterval - time.Duration(time.Now().UnixNano())%schedulerSampleInterval):
+		case <-loop.ctx.Done():
+			return
+		}
+		current, now := readTimes(), time.Now()
+		added := SchedulerTimes{current.Running - previous.Running, current.Waiting - previous.Waiting}
+		slowdown := computeSlowdown(added, now.Sub(previousAt))
+		loop.post(classUrgent, func() { report(slowdown) })
+		previous, previousAt = current, now
+	}
+}
