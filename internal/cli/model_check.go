@@ -32,7 +32,7 @@ type packingReport struct {
 	// SizeRatio is that of the packed update to one of 31 bits.
 	SizeRatio float64 `json:"size_ratio"`
 	// RoundingError is the squared error of the packed tensors over their squared norm. The errors of different
-	// workstations are independent, so the mean of WorkstationCount such updates has that fraction of the squared error.
+	// workstations are independent, so the mean of such updates has that squared error over WorkstationCount.
 	RoundingError    float64 `json:"rounding_error"`
 	WorkstationCount int     `json:"workstation_count"`
 }

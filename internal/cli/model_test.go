@@ -102,7 +102,8 @@ func TestModelCheckNamesAnF64TensorWithoutResolution(t *testing.T) {
 // A difference of 1 in one of 4,096 elements spreads to ±1/64. At 2,400 workstations that is 1.44 units, whose
 // rounding has the variance 0.44·0.56, or 12% of their square.
 func TestModelCheckPredictsTheErrorOfPacking(t *testing.T) {
-	arguments := []string{"check", "--set=update_bits=15", writeSizedModel(t, 4096, 0, 0), writeSizedModel(t, 4096, 1, 0)}
+	globalPath, trainedPath := writeSizedModel(t, 4096, 0, 0), writeSizedModel(t, 4096, 1, 0)
+	arguments := []string{"check", "--set=update_bits=15", globalPath, trainedPath}
 	output, err := runModelCommand(append(arguments, "--json")...)
 	var report updateReport
 	if err != nil || json.Unmarshal([]byte(output), &report) != nil || report.Packing == nil ||

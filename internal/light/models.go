@@ -109,7 +109,7 @@ func (cache *modelCache) Retain(retained []wire.Digest) {
 // isDiskHung reports whether a read or write has lasted a contact timeout longer than a model takes on a slow link.
 func (cache *modelCache) isDiskHung() bool {
 	light := cache.light
-	modelTime := host.ComputeSlowLinkTime(field.ElementSize * light.context.Layout.ParameterCount)
+	modelTime := host.ComputeSlowLinkTime(field.ElementSize * light.context.Study.Manifest.CountParameters())
 	limit := light.Host.Now().Add(-light.peers.GetContactTimeout() - modelTime)
 	startTimes := append(slices.Collect(maps.Values(cache.readingSince)), cache.writingSince)
 	return slices.ContainsFunc(startTimes, func(start time.Time) bool { return !start.IsZero() && start.Before(limit) })

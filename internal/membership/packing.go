@@ -7,8 +7,11 @@ import (
 	"tavora.example/fedledger/internal/model"
 )
 
-// The values of Settings.UpdateBits.
-const PackedUpdateBits, defaultUpdateBits = 15, 31
+const (
+	// PackedUpdateBits is the value of Settings.UpdateBits that packs updates.
+	PackedUpdateBits  = 15
+	defaultUpdateBits = 31
+)
 
 // GetUpdateBits returns UpdateBits or its default.
 func (settings *Settings) GetUpdateBits() int { return cmp.Or(settings.UpdateBits, defaultUpdateBits) }

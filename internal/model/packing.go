@@ -182,7 +182,8 @@ func (manifest *Manifest) listPackedInverseShares(packing Packing) []float64 {
 	return inverseShares
 }
 
-// getPackedScale returns the part of maxPackedSum that memberCount members share by weight. The rest lets each round up.
+// getPackedScale returns the part of maxPackedSum that memberCount members share by weight. With the rest, each
+// can round its share up.
 func getPackedScale(memberCount int) uint64 { return uint64(max(1, maxPackedSum-memberCount)) }
 
 // computePackedRootMeanSquare is targetRootMeanSquare for a packed round.

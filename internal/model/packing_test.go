@@ -51,7 +51,8 @@ func TestSumOfPackedUpdatesUnpacksExactlyInAnyRanges(t *testing.T) {
 	manifest := newMixedManifest()
 	length := manifest.GetUpdateLength(nil)
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, sampleCounts := range [][]uint64{{1}, {1, 1, 1}, {1, 1, 99_999, 100_000, 7}, slices.Repeat([]uint64{3}, 97)} {
+	rosters := [][]uint64{{1}, {1, 1, 1}, {1, 1, 99_999, 100_000, 7}, slices.Repeat([]uint64{3}, 97)}
+	for _, sampleCounts := range rosters {
 		budgets := manifest.NewBudgets(newPackedEncoding(len(sampleCounts)))
 		packing := budgets.GetPacking()
 		var totalCount uint64
@@ -107,11 +108,12 @@ func TestCoordinateBeyondThePackedRangeIsRefused(t *testing.T) {
 }
 
 func TestUniformGarbageFailsTheNormTestOfAPackedRound(t *testing.T) {
-	withScalars := NewFlatManifest(minBlockLength)
-	withScalars.Tensors[0].DType = safetensors.F16
-	withScalars.Tensors = append(withScalars.Tensors, TensorSpec{Name: "scalar", DType: safetensors.F16, Rule: Averaged})
+	withScalar := NewFlatManifest(minBlockLength)
+	withScalar.Tensors[0].DType = safetensors.F16
+	scalar := TensorSpec{Name: "scalar", DType: safetensors.F16, Rule: Averaged}
+	withScalar.Tensors = append(withScalar.Tensors, scalar)
 	random := rand.New(rand.NewPCG(3, 4))
-	for _, manifest := range []*Manifest{NewFlatManifest(minBlockLength), NewFlatManifest(1 << 16), withScalars} {
+	for _, manifest := range []*Manifest{NewFlatManifest(minBlockLength), NewFlatManifest(1 << 16), withScalar} {
 		for _, memberCount := range []int{2, 40, 500, 1100, 2400, MaxPackedMemberCount} {
 			budgets := manifest.NewBudgets(newPackedEncoding(memberCount))
 			budget := uint64(memberCount) * budgets.ComputeBudget(Weight{1, uint64(memberCount)})

@@ -10,7 +10,7 @@ import (
 )
 
 // A packed coordinate has too small a range for the outliers of a tensor. So each block of packed coordinates is
-// rotated by public pseudorandom signs and a Walsh-Hadamard transform, after which they are nearly normally distributed.
+// rotated by public pseudorandom signs and a Walsh-Hadamard transform, which makes them nearly normally distributed.
 // Validators rotate the sum back in integers, which is exact (journal/packing.md).
 const (
 	// The length of a block is a power of two. maxBlockLength times any unpacked sum fits an int32.
@@ -18,7 +18,7 @@ const (
 	// minClampRatio is the least ratio of a member's range to the root mean square of a block. Clamping the coordinates
 	// beyond it shortens the block by at most 1.2%, so a tensor with a larger block is clipped as a whole.
 	minClampRatio = 2.5
-	// minFixedClampRatio replaces it under a fixed limit, where an update that is not clipped must have its exact weight.
+	// minFixedClampRatio replaces it under a fixed limit, where an unclipped update must have its exact weight.
 	// A coordinate exceeds it with a probability below 2·e⁻³².
 	minFixedClampRatio = 8
 	// fixedPointRootMeanSquare is that of a tensor's largest block before the transform, whose results stay below 2³¹.

@@ -99,7 +99,7 @@ func TestPackedUpdateOfAnyShapeIsUnclippedAndHasThePredictedError(t *testing.T) 
 			clipping = requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight,
 				rand.NewChaCha8([32]byte{})))
 			if err := manifest.NewBudgets(encoding).CheckEncoded(update, weight); err != nil || clipping.IsClipped() {
-				t.Errorf("%s, %d members: the clipping is %+v, and the check gives %v", name, memberCount, clipping, err)
+				t.Errorf("%s, %d members: clipping %+v, and the check gives %v", name, memberCount, clipping, err)
 			}
 			next, _ := manifest.ApplyAggregate(global, update, encoding, weight, passedTest)
 			actual := math.Pow(computeDistance(readValues(next, "table"), values)/clipping.Norm, 2)
@@ -121,7 +121,8 @@ func TestMeanOfPackedUpdatesHasNoBias(t *testing.T) {
 	encoding.NormLevels = clipping.Levels
 	next, _ := runRound(manifest, global, buildTable(values), encoding)
 	// One update has a squared error of up to 40%, which the mean divides by memberCount.
-	if actual := math.Pow(computeDistance(readValues(next, "table"), values)/clipping.Norm, 2); actual > 0.4/memberCount {
+	actual := math.Pow(computeDistance(readValues(next, "table"), values)/clipping.Norm, 2)
+	if actual > 0.4/memberCount {
 		t.Errorf("the mean has a squared error of %.3g of the squared norm, expected at most %.3g", actual,
 			0.4/memberCount)
 	}
@@ -184,10 +185,11 @@ func TestFirstPackedRoundResolvesASmallStepOrIsClipped(t *testing.T) {
 		for index, step := range shapes["alternating"] {
 			values[index] += relativeStep * step
 		}
-		reports, clipping, _ := manifest.ReportUpdate(global, buildTable(values), newPackedEncoding(500), Weight{1, 500})
+		trained := buildTable(values)
+		reports, clipping, _ := manifest.ReportUpdate(global, trained, newPackedEncoding(500), Weight{1, 500})
 		if clipping.IsClipped() != isClipped || reports[0].RoundingError > 0.3 {
-			t.Errorf("a step of %g of the values has the clipping %+v and the error %.3g, expected isClipped=%t and at "+
-				"most 0.3", relativeStep, clipping, reports[0].RoundingError, isClipped)
+			t.Errorf("a step of %g of the values has the clipping %+v and the error %.3g, expected isClipped=%t and "+
+				"at most 0.3", relativeStep, clipping, reports[0].RoundingError, isClipped)
 		}
 	}
 }

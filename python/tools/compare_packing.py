@@ -33,7 +33,7 @@ class Study:
         self.round_count = round_count
         self.is_small = workstation_count > WORKSTATION_COUNT
         self.task = TASKS[task_name](self.is_small)
-        order = torch.randperm(len(self.task.labels))
+        order: Any = torch.randperm(len(self.task.labels))
         self.test_indexes = order[:TEST_COUNT]
         self.partitions = order[TEST_COUNT:].tensor_split(workstation_count)
         network = self.task.network

@@ -37,7 +37,8 @@ func (scenario *Scenario) GetValueBits() int {
 		// gets six standard deviations, because computing the norm of every update would take as long as the run.
 		maxSquare := math.Ldexp(1, 2*bitCount-2)
 		squaredNorm := length*(maxSquare+0.5)/3 + 6*math.Sqrt(length)*maxSquare*3/8
-		if min(squaredNorm, length*maxSquare) <= budget*budget && 1<<(bitCount-1) <= budgets.ComputePackedLimit(weight) {
+		isInRange := 1<<(bitCount-1) <= budgets.ComputePackedLimit(weight)
+		if isInRange && min(squaredNorm, length*maxSquare) <= budget*budget {
 			break
 		}
 	}
@@ -65,6 +66,6 @@ func (scenario *Scenario) validatePacking(settings *membership.Settings, worksta
 	if !settings.IsPacked() || workstationCount <= maxPackedWorkstationCount {
 		return nil
 	}
-	return fmt.Errorf("the sum of hospitals is %d, expected at most %d with update_bits=%d, so that a value has %d bits",
+	return fmt.Errorf("the sum of hospitals is %d, expected at most %d with update_bits=%d, for values of %d bits",
 		workstationCount, maxPackedWorkstationCount, settings.UpdateBits, minValueBits)
 }
