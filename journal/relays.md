@@ -75,11 +75,14 @@ A killed relay was given up after 2 s, while the other connections kept the link
 At the real rates, with 10 validators and M = 100 MB, the pieces took 27.4 s on 30 Mbit/s and 16.6 s on 50 Mbit/s. The last acknowledgement followed after 0.2 and 0.6 s.
 `uneven-links` with `update_bits=15` had an `ingest_s` of 4.5 and 3.7 s. A batch takes its 25 Mbit/s validator 3.6 s through relays, and would take 6.5 s directly to a quorum.
 
+In `scenarios/relay-liars.json`, three of ten relays corrupt, withhold and trickle their fragments. `ingest_s` rises from 13.1 to 19.4 s; the bytes of a direct dispersal to all take 30 s.
+
 ## What binds next
 
 With three fast validators dead, three of the ten slower ones must acknowledge every batch and supply a shard sum. Their downlinks need M/k for each batch: 65 s for
 120 batches, against the member's 59 s. In a copy with 31 validators and 29 members, those downlinks carried 66 shards in 30.7 s, of which 26.6 s are the bytes alone.
-Nine of the shards were remote batches of the dead validators' 12 workstations. So each batch that sealing or failover avoids is worth 0.54 s at full size.
+`ingest_s` was 37.1 and 33.6 s. Nine of the shards were remote batches of the dead validators' 12 workstations. So each batch that sealing or failover avoids is worth 0.54 s at full size.
 
-A connection carries one message at a time, so fragments wait behind their relay's own spare shard, which a full downlink serves last. That reorders bytes that the
-receiver needs anyway. It costs about 2 s at the end, when all slow validators take the same few relays' shards at once.
+A connection carries one message at a time, so fragments wait behind their relay's own spare shard, which a full downlink serves last. That only reorders bytes that the
+receiver needs anyway. But in the end a few connections hold about ten fragments each, and each fragment waits a round trip for its grant. The downlink then
+counts as not full, and the gateways send 45 fragments again, or 3% of its bytes. That tail is about 2 s in the copy. A lane of their own for fragments would remove it, and was not tried.
