@@ -27,8 +27,9 @@ func (machine *Machine) addJitter(delay time.Duration) time.Duration {
 
 func (operation *Operation) extendOutageBackoff(now time.Time) {
 	operation.machine.extendBackoff(now, &operation.outageBackoff)
-	delay := min(max(now.Sub(operation.outageStartedAt)/2, hedgeDelay), maxSplitBackoff)
-	operation.splitRetryAt = now.Add(operation.machine.addJitter(delay))
+	// The factor keeps the jitter, and makes the delay at most half of the outage so far.
+	factor := max(1, min(now.Sub(operation.outageStartedAt)/2, maxSplitBackoff)/maxBackoff)
+	operation.splitRetryAt = now.Add(factor * operation.outageBackoff.retryAt.Sub(now))
 }
 
 // getOutageRetryTime returns when to probe the next remote gateway. In a split, each probe costs a validator a TLS
@@ -38,7 +39,7 @@ func (operation *Operation) getOutageRetryTime() time.Time {
 	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
 		return open.IsAtOwnGateway() && !open.silentSince.IsZero() && !open.isOnlyLate
 	})
-	if isHeld && operation.isSplitConfirmed && operation.splitRetryAt.After(operation.outageBackoff.retryAt) {
+	if isHeld && operation.isSplitConfirmed {
 		return operation.splitRetryAt
 	}
 	return operation.outageBackoff.retryAt
