@@ -73,7 +73,7 @@ func listMessageTypes() wire.MessageTypes {
 			Decode: wire.DecodeAs[artifact.Answer], Limits: scalar, Body: large, IsSolicited: true,
 		},
 	}
-	// Sums, stripes and artifacts give the own workstations their model, which a slow link must not delay.
+	// Stripes and artifacts give the own workstations their model, which a slow link must not delay.
 	for kind, priority := range map[wire.Kind]wire.Priority{
 		// A check-in that waited for sums would hold up the payloads behind it, and so the ledger.
 		wire.KindCheckInDelivery: wire.PriorityUrgent,
@@ -81,7 +81,7 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindPiece:           wire.PriorityQuorum,
 		wire.KindFragment:        wire.PriorityQuorum,
 		wire.KindShardResponse:   wire.PriorityRound,
-		wire.KindShardSum:        wire.PriorityModel,
+		wire.KindShardSum:        wire.PriorityRound,
 		wire.KindArtifact:        wire.PriorityModel,
 		wire.KindQueryAnswer:     wire.PriorityUrgent,
 		wire.KindStripe:          wire.PriorityModel,

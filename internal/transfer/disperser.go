@@ -76,7 +76,7 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 	disperser.dispersal.Parts = nil
 	for _, part := range dispersal.Parts {
 		transfer := &wire.Transfer{}
-		part = part.WithTransfer(transfer).WithPriority(wire.PriorityRound)
+		part = part.WithTransfer(transfer).WithPriority(wire.PrioritySpare)
 		disperser.recipients = append(disperser.recipients, recipient{part: part, transfer: transfer})
 	}
 	return disperser

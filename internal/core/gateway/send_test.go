@@ -25,7 +25,7 @@ func TestQuorumHasPriorityAndOnlySupersededShardsAreCanceled(t *testing.T) {
 	cluster.Upload(cluster.Workstations[0])
 	cluster.Upload(cluster.Workstations[1])
 	// Each batch has a draft and a manifest.
-	expected := slices.Repeat([]wire.Priority{wire.PriorityQuorum, wire.PriorityQuorum, wire.PriorityRound}, 4)
+	expected := slices.Repeat([]wire.Priority{wire.PriorityQuorum, wire.PriorityQuorum, wire.PrioritySpare}, 4)
 	if !slices.Equal(priorities, expected) {
 		t.Fatalf("the priorities are %v, expected %v", priorities, expected)
 	}

@@ -109,7 +109,7 @@ func (forwarder *Forwarder) sendFragments(from identity.GatewayIndex, piece *pro
 		if !hasRoom || index == int(from.GetHospital()) || !forwarder.IsReachable(key) {
 			continue
 		}
-		priority := wire.PriorityRound
+		priority := wire.PrioritySpare
 		if piece.Preferred.IsSet(index) {
 			priority = wire.PriorityQuorum
 		}
