@@ -10,6 +10,9 @@ import (
 // slowLinkRatio is by how much a link must be slower than that of a quorum to have no quota.
 const slowLinkRatio = 2
 
+// replacementStride is the distance between the first replacement sources of two adjacent workers.
+const replacementStride = 7
+
 // quotaTable divides the stripes among the workers, which are the connected validators without a slow link. A sender
 // thus knows which columns of its shard sum a worker needs. If their tables differ, the worker requests its columns.
 type quotaTable struct {
@@ -64,7 +67,7 @@ func (aggregator *Aggregator) updateQuotas() {
 		return
 	}
 	aggregator.quotas = newQuotaTable(workers, aggregator.State.Layout, len(aggregator.stripes))
-	aggregator.sumSources = aggregator.quotas.listSources(self)
+	aggregator.sumSources = aggregator.quotas.listSources(self, aggregator.State.Layout.RowCount)
 	switch own := aggregator.quotas.ranges[self]; {
 	case !aggregator.quotas.isWorker(self):
 		aggregator.block = nil
@@ -85,9 +88,14 @@ func (table quotaTable) listFollowers(index int) []int {
 }
 
 // listSources returns the other workers, starting with the k−1 that send their sums to index, and then all others.
-func (table quotaTable) listSources(index int) []int {
+func (table quotaTable) listSources(index, rowCount int) []int {
 	sources := table.listFollowers(index)
 	slices.Reverse(sources)
+	// The neighbors of a late worker would otherwise all replace it with the same one.
+	if others := sources[min(rowCount-1, len(sources)):]; len(others) > 0 {
+		first := index * replacementStride % len(others)
+		copy(others, slices.Concat(others[first:], others[:first]))
+	}
 	for offset := range table.ranges {
 		if other := (index + offset) % len(table.ranges); !table.isWorker(other) {
 			sources = append(sources, other)
