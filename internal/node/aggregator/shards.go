@@ -72,6 +72,10 @@ func (aggregator *Aggregator) updateShardSum() {
 			repairs = append(repairs, head.batch)
 		}
 	}
+	// The stripes would wait behind the shards of a repair on their connections.
+	if aggregator.isRepairPostponed() {
+		repairs = nil
+	}
 	summer.fetcher.Update(repairs)
 	switch {
 	case !isNeeded:
@@ -156,8 +160,10 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 	gateway := aggregator.getGatewayKey(head)
 	// While batches are being finalized, the shard waits behind their deliveries, and a child may make it obsolete.
 	// A repair would delay those deliveries, and so cause further repairs (journal/pacing.md).
-	isDue := aggregator.closure != nil || summer.isEarlySumDue || !aggregator.Peers.IsConnected(gateway) ||
-		aggregator.Host.Now().Sub(summer.lastBatchAt) >= aggregator.computeDispersalTime()
+	// On a slow link, a shard can wait behind the others until the close.
+	isIdle := summer.isEarlySumDue || aggregator.Host.Now().Sub(summer.lastBatchAt) >= aggregator.computeDispersalTime()
+	isDue := aggregator.closure != nil || !aggregator.Peers.IsConnected(gateway) ||
+		isIdle && aggregator.quotas.isWorker(int(aggregator.Self))
 	state := aggregator.State
 	isBusy := aggregator.closure == nil &&
 		aggregator.Peers.IsAnyBusy([]identity.PublicKey{gateway}, state.Domain.Round, state.Phase)

@@ -34,3 +34,30 @@ func TestRepairIsPostponedOnceTheSumIsDecoded(t *testing.T) {
 		}
 	}
 }
+
+// The victim's repair begins before the other sums are announced, and no shard arrives.
+func TestRepairInProgressIsDeclinedOnceTheSumIsDecoded(t *testing.T) {
+	const withholder, victim = 1, 2
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	isRepairing, isDeclined := false, false
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		message := envelope.Message
+		isRepairing = isRepairing || message.Kind == wire.KindShardRequest
+		isDeclined = isDeclined ||
+			message.Kind == wire.KindDecline && *nodetest.Decode[wire.Kind](message.Header) == wire.KindShardResponse
+		isWithheld := message.Kind == wire.KindShardDelivery && envelope.From == withholder ||
+			message.Kind == wire.KindShardResponse || message.Kind == wire.KindShardSumDigest && !isRepairing
+		envelope.IsDropped = isWithheld && envelope.To == victim ||
+			len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+	}
+	cluster.Upload(cluster.Workstations[1:]...)
+	cluster.WaitUntil("the decoding", func() bool {
+		return !getFirstRoundStatistics(cluster.Validators[victim]).DecodedAt.IsZero()
+	})
+	cluster.RunFor(transfer.StallTimeout / 2)
+	if !isRepairing || !isDeclined {
+		t.Errorf("isRepairing=%t and isDeclined=%t, expected both", isRepairing, isDeclined)
+	}
+}
