@@ -122,7 +122,8 @@ func (manager *roleManager) startRoles() {
 			RequestUpdate: manager.requestUpdate,
 		}},
 		aggregator: aggregator.New(aggregator.Config{
-			Host:              manager.Host,
+			Host:              manager.RunClock.WrapHost(manager.Host),
+			GetWallTime:       manager.Host.Now,
 			Ledger:            manager.ledger,
 			Peers:             manager.peers,
 			Custodian:         custodian,
@@ -203,7 +204,7 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {
 		_, deadline := roles.timer.GetWindow()
-		roles.aggregator.SendEarlySum(deadline)
+		roles.aggregator.SendEarlySum(deadline.Sub(manager.Host.Now()))
 	}
 }
 

@@ -27,13 +27,15 @@ import (
 
 // Config holds the dependencies of an Aggregator.
 type Config struct {
-	Host      host.Host
-	Ledger    deadline.Ledger
-	Peers     *peers.Table
-	Custodian *custody.Custodian
-	Artifacts *artifact.Cache
-	State     *round.State
-	Logger    *slog.Logger
+	// Host has a clock that slows down in an overload, so that timeouts add no transfers to it. Statistics does not.
+	Host        host.Host
+	GetWallTime func() time.Time
+	Ledger      deadline.Ledger
+	Peers       *peers.Table
+	Custodian   *custody.Custodian
+	Artifacts   *artifact.Cache
+	State       *round.State
+	Logger      *slog.Logger
 	// CountRelayedBytes is relay.Assembler.CountReceivedBytes.
 	CountRelayedBytes func(batch *round.Batch) (sizeBytes int, isFound bool)
 	// Statistics receives the times of the aggregator's steps.
@@ -67,9 +69,10 @@ type Aggregator struct {
 	// announcements is by validator index. unannouncedAt is the last time at which fewer than k+f covered all batches.
 	announcements []protocol.ShardSumDigest
 	unannouncedAt time.Time
-	// block is nil while no columns are needed. idleAt is when the own quota was done, or zero.
-	block  *block
-	idleAt time.Time
+	// block is nil while no columns are needed.
+	block *block
+	// readyAt is when the quota's columns and the secrets were known, and idleAt when its masks were too, or zero.
+	readyAt, idleAt time.Time
 	// getDecoder draws on this validator's secret randomness, because the batch challenges are public by now.
 	getDecoder func() *dispersal.SumDecoder
 	sumFetcher *transfer.Fetcher
@@ -123,7 +126,7 @@ func New(config Config) *Aggregator {
 	aggregator.stripeFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindStripe))
 	aggregator.StripeServer = &StripeServer{
 		host: config.Host, roundNumber: config.State.Domain.Round, committee: config.State.Committee,
-		contents: make([][]byte, len(aggregator.stripes)), isServed: make([]bool, validatorCount),
+		contents: make([][]byte, len(aggregator.stripes)), servedCounts: make([]int, validatorCount),
 	}
 	aggregator.ownSum.fetcher = aggregator.newFetcher()
 	return aggregator

@@ -78,29 +78,24 @@ func (aggregator *Aggregator) updateBlock() {
 	}
 }
 
-// recordIdleTime starts the wait for the peers' stripes, once this validator has done its own part.
-func (aggregator *Aggregator) recordIdleTime() {
-	if aggregator.idleAt.IsZero() && !aggregator.isDecoding(blockQuota) && aggregator.HasEnoughAnnouncedSums() {
-		aggregator.idleAt = aggregator.Host.Now()
-	}
-}
-
-// hasWaited reports whether the wait for the peers' stripes has lasted for timeout, and else requests an update then.
-func (aggregator *Aggregator) hasWaited(timeout time.Duration) bool {
-	if aggregator.idleAt.IsZero() || aggregator.hasEnded() {
+// hasElapsed reports whether timeout has passed since start, which is zero until then, and else requests an update.
+func (aggregator *Aggregator) hasElapsed(start time.Time, timeout time.Duration) bool {
+	if start.IsZero() {
 		return false
 	}
-	remaining := aggregator.idleAt.Add(aggregator.TimeoutFactor.Scale(timeout)).Sub(aggregator.Host.Now())
+	remaining := start.Add(aggregator.TimeoutFactor.Scale(timeout)).Sub(aggregator.Host.Now())
 	if remaining > 0 {
 		aggregator.RequestUpdate(remaining)
 	}
 	return remaining <= 0
 }
 
-// isRemainderDue gives the peers the time to supply all stripes twice.
+// isRemainderDue gives the peers the time to send all stripes twice. The expansion of the quota counts toward it, so
+// the wait adds nothing to a long unmasking.
 func (aggregator *Aggregator) isRemainderDue() bool {
 	linkTime := transfer.ComputeLinkTime(aggregator.Host, 2*field.ElementSize*aggregator.State.Layout.ParameterCount)
-	return aggregator.hasWaited(transfer.StallTimeout+linkTime) || !aggregator.hasEnded() && aggregator.hadLongRepairs()
+	isExpired := !aggregator.idleAt.IsZero() && aggregator.hasElapsed(aggregator.readyAt, transfer.StallTimeout+linkTime)
+	return !aggregator.hasEnded() && (isExpired || aggregator.hadLongRepairs())
 }
 
 // findRemainder returns a range around the stripes that lack columns, on one side of the own quota, or an empty one.
@@ -125,7 +120,8 @@ func (aggregator *Aggregator) beginExtraBlock(others []*stripe) {
 	isIdle := aggregator.block == nil && !slices.ContainsFunc(others, func(part *stripe) bool {
 		return aggregator.stripeFetcher.IsAwaiting(part.index)
 	})
-	if !isIdle || !aggregator.quotas.isWorker(int(aggregator.Self)) || !aggregator.hasWaited(announcementDelay) {
+	if !isIdle || aggregator.hasEnded() || !aggregator.quotas.isWorker(int(aggregator.Self)) ||
+		!aggregator.hasElapsed(aggregator.idleAt, announcementDelay) {
 		return
 	}
 	if part := aggregator.drawStripe(others, func(part *stripe) bool { return !part.isDecoded }); part != nil {

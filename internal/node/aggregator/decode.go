@@ -183,7 +183,7 @@ func (aggregator *Aggregator) acceptCandidate() (isAccepted bool) {
 	}
 	aggregator.provenSources = current.candidate.basis
 	if current.kind == blockQuota {
-		aggregator.Statistics.DecodedAt = aggregator.Host.Now()
+		aggregator.Statistics.DecodedAt = aggregator.GetWallTime()
 	}
 	return true
 }

@@ -21,6 +21,10 @@ type expansion struct {
 
 // updateExpansion starts the next expansion: of the quota, and then of the stripes whose columns are fetched.
 func (aggregator *Aggregator) updateExpansion(own, others []*stripe) {
+	isReady := aggregator.masks != nil && !aggregator.isDecoding(blockQuota) && aggregator.HasEnoughAnnouncedSums()
+	if isReady && aggregator.readyAt.IsZero() {
+		aggregator.readyAt = aggregator.Host.Now()
+	}
 	if aggregator.masks == nil || aggregator.expansion != nil {
 		return
 	}
@@ -28,7 +32,9 @@ func (aggregator *Aggregator) updateExpansion(own, others []*stripe) {
 		aggregator.expandStripes(group)
 		return
 	}
-	aggregator.recordIdleTime()
+	if isReady && aggregator.idleAt.IsZero() {
+		aggregator.idleAt = aggregator.Host.Now()
+	}
 	aggregator.beginExtraBlock(others)
 	// While the shard sums are in transit, nobody can announce a stripe. Only a repair leaves the time to expand all.
 	isQuotaLate := aggregator.isDecoding(blockQuota) &&

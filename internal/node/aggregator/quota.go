@@ -45,7 +45,7 @@ func (aggregator *Aggregator) listWorkers() (workers []int) {
 		all = append(all, index)
 	}
 	quorumRate := slices.Sorted(slices.Values(rates))[len(rates)-committee.GetQuorum()]
-	now := aggregator.Host.Now()
+	now := aggregator.GetWallTime()
 	for index, key := range committee.Keys {
 		if aggregator.Peers.IsConnectedAt(key, now) && slowLinkRatio*rates[index] >= quorumRate {
 			workers = append(workers, index)

@@ -71,7 +71,7 @@ func (aggregator *Aggregator) publish() {
 			}
 		})
 		return func() {
-			aggregator.Statistics.UnmaskedAt = aggregator.Host.Now()
+			aggregator.Statistics.UnmaskedAt = aggregator.GetWallTime()
 			endJob, unsyncedCount := aggregator.beginJob(), 2
 			countSync := func() {
 				if unsyncedCount--; unsyncedCount == 0 {

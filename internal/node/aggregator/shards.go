@@ -122,21 +122,20 @@ func (aggregator *Aggregator) updateHeads() {
 	}
 }
 
-// SendEarlySum uses the idle links shortly before deadline to exchange the shard sums, if uploads appear to be over. A
+// SendEarlySum uses the idle links shortly before the deadline to exchange the shard sums, if uploads appear to be over. A
 // sum of masked updates reveals nothing. If another batch follows, the sum is sent again.
-func (aggregator *Aggregator) SendEarlySum(deadline time.Time) {
+func (aggregator *Aggregator) SendEarlySum(timeToDeadline time.Duration) {
 	state := aggregator.State
 	summer := &aggregator.ownSum
-	now := aggregator.Host.Now()
-	isIdle := now.Sub(summer.lastBatchAt) >= aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
+	isIdle := aggregator.Host.Now().Sub(summer.lastBatchAt) >= aggregator.TimeoutFactor.Scale(transfer.StallTimeout)
 	// The recipients' links may be slower than the own one.
 	lead := max(time.Duration(state.Study.Settings.GracePeriod), aggregator.computeDispersalTime())
-	if !isIdle || deadline.Sub(now) > lead || aggregator.hasSentSum() || summer.sentCount >= maxEarlyCount-1 {
+	if !isIdle || timeToDeadline > lead || aggregator.hasSentSum() || summer.sentCount >= maxEarlyCount-1 {
 		return
 	}
 	// A busy gateway will probably make the sum obsolete. But those that hold the grace period open may be lying.
 	maxBusyCount := 0
-	if !now.Before(deadline) {
+	if timeToDeadline <= 0 {
 		maxBusyCount = state.Committee.GetThreshold() - 1
 	}
 	busyKeys := slices.DeleteFunc(slices.Clone(state.ListGatewayKeys()), func(key identity.PublicKey) bool {

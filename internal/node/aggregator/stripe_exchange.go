@@ -17,9 +17,9 @@ type StripeServer struct {
 	host        host.Host
 	roundNumber uint64
 	committee   *identity.Committee
-	// contents holds the result of rice.Encode for each stripe, or nil. isServed is by validator index.
-	contents [][]byte
-	isServed []bool
+	// contents holds the result of rice.Encode for each stripe, or nil. servedCounts is by validator index.
+	contents     [][]byte
+	servedCounts []int
 }
 
 // HandleRequest answers a validator of the round that asks for a known stripe. server may be nil.
@@ -32,9 +32,9 @@ func (server *StripeServer) HandleRequest(from identity.PublicKey, request *prot
 		reference := protocol.StripeReference{Round: request.Round, Index: request.Index}
 		message := wire.NewMessage(wire.KindStripe, reference).WithBody(content)
 		// Below the next round's shards, a late stripe would block its connection until they have all been sent. Only
-		// the first has priority, because a peer can ask at will.
-		if !server.isServed[validatorIndex] {
-			server.isServed[validatorIndex] = true
+		// this source's share of all stripes has priority, because a peer can ask at will.
+		if server.servedCounts[validatorIndex]*server.committee.GetThreshold() < len(server.contents) {
+			server.servedCounts[validatorIndex]++
 			message = message.WithPriority(wire.PriorityQuorum)
 		}
 		server.host.Send(from, message)

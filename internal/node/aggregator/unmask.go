@@ -73,7 +73,7 @@ func (aggregator *Aggregator) updateUnmasking() {
 			return func() { aggregator.isRecovering = false }
 		}
 		return func() {
-			aggregator.Statistics.RecoveredAt = aggregator.Host.Now()
+			aggregator.Statistics.RecoveredAt = aggregator.GetWallTime()
 			aggregator.deriveMasks(secrets)
 		}
 	})
