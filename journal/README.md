@@ -39,7 +39,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Share escrow: what verifiable sharing costs](share-escrow.md) | HPKE, by [round-cpu.md](round-cpu.md#the-cpu-of-check-in-and-vector-curve-arithmetic-that-lost); the limit on hints, by [check-in-admission.md](check-in-admission.md) |
 | [Why punctual workstations missed the roster](check-in-admission.md) | |
 | [The neighbor graph and the cost of unmasking](neighbor-graph-and-unmasking.md) | The curve library, by [share-escrow.md](share-escrow.md) and [round-cpu.md](round-cpu.md#the-cpu-of-check-in-and-vector-curve-arithmetic-that-lost) |
-| [Validators share the expansion of the masks](shared-unmasking.md) | Sending shard sums to all, by [pacing.md](pacing.md) |
+| [Validators share the expansion of the masks](shared-unmasking.md) | Sending shard sums to all, by [pacing.md](pacing.md); whole sums, by [column-blocks.md](column-blocks.md) |
+| [Closing by blocks of columns, and shards on the disk](column-blocks.md) | |
 | [Mask expansion](mask-expansion.md) | |
 | [Erasure code, fingerprints and field kernels](erasure-code-kernels.md) | |
 | [The hash of updates and shards](bulk-hash.md) | |
