@@ -33,7 +33,7 @@ func (manifest *Manifest) ApplyAggregate(
 func (manifest *Manifest) ApplyOptimizer(
 	optimizer Optimizer, current TrainingState, aggregate []int32, encoding Encoding, credited Weight, test NormTest,
 ) (next TrainingState, isApplied bool) {
-	copied := TrainingState{Model: cloneInParallel(current.Model), OptimizerState: cloneInParallel(current.OptimizerState)}
+	copied := TrainingState{cloneInParallel(current.Model), cloneInParallel(current.OptimizerState)}
 	next, isApplied = manifest.ApplyOptimizerInPlace(optimizer, copied, aggregate, encoding, credited, test)
 	if !isApplied {
 		return current, false

@@ -16,9 +16,9 @@ const announcementDelay = 50 * time.Millisecond
 type blockKind uint8
 
 const (
-	// blockQuota is a worker's first block, whose sums are sent without a request.
+	// blockQuota is an unmasker's first block, whose sums are sent without a request.
 	blockQuota blockKind = iota
-	// blockExtra is one stripe that lacks announcements, because a worker is slow or silent.
+	// blockExtra is one stripe that lacks announcements, because an unmasker is slow or silent.
 	blockExtra
 	// blockRemainder holds the stripes that are still unknown after a timeout, so that no peer is waited for.
 	blockRemainder
@@ -94,7 +94,8 @@ func (aggregator *Aggregator) hasElapsed(start time.Time, timeout time.Duration)
 // the wait adds nothing to a long unmasking.
 func (aggregator *Aggregator) isRemainderDue() bool {
 	linkTime := transfer.ComputeLinkTime(aggregator.Host, 2*field.ElementSize*aggregator.State.Layout.ParameterCount)
-	isExpired := !aggregator.idleAt.IsZero() && aggregator.hasElapsed(aggregator.readyAt, transfer.StallTimeout+linkTime)
+	timeout := transfer.StallTimeout + linkTime
+	isExpired := !aggregator.idleAt.IsZero() && aggregator.hasElapsed(aggregator.readyAt, timeout)
 	return !aggregator.hasEnded() && (isExpired || aggregator.hadLongRepairs())
 }
 
@@ -114,13 +115,13 @@ func (aggregator *Aggregator) findRemainder() (remainder protocol.StripeRange) {
 	return remainder
 }
 
-// beginExtraBlock takes over one stripe of a slow or silent worker. Its columns cost more bytes than the stripe itself,
-// so it waits until the announcements and stripes that are on their way have arrived.
+// beginExtraBlock takes over one stripe of a slow or silent unmasker. Its columns cost more bytes than the stripe, so
+// it waits until the announcements and stripes that are on their way have arrived.
 func (aggregator *Aggregator) beginExtraBlock(others []*stripe) {
 	isIdle := aggregator.block == nil && !slices.ContainsFunc(others, func(part *stripe) bool {
 		return aggregator.stripeFetcher.IsAwaiting(part.index)
 	})
-	if !isIdle || aggregator.hasEnded() || !aggregator.quotas.isWorker(int(aggregator.Self)) ||
+	if !isIdle || aggregator.hasEnded() || !aggregator.quotas.isUnmasker(int(aggregator.Self)) ||
 		!aggregator.hasElapsed(aggregator.idleAt, announcementDelay) {
 		return
 	}

@@ -10,23 +10,23 @@ import (
 // slowLinkRatio is by how much a link must be slower than that of a quorum to have no quota.
 const slowLinkRatio = 2
 
-// replacementStride is the distance between the first replacement sources of two adjacent workers.
+// replacementStride is the distance between the first replacement sources of two adjacent unmaskers.
 const replacementStride = 7
 
-// quotaTable divides the stripes among the workers, which are the connected validators without a slow link. A sender
-// thus knows which columns of its shard sum a worker needs. If their tables differ, the worker requests its columns.
+// quotaTable divides the stripes among the unmaskers, which are the connected validators without a slow link. A sender
+// thus knows which columns of its shard sum an unmasker needs. If their tables differ, the unmasker requests them.
 type quotaTable struct {
-	// workers lists validator indexes in increasing order.
-	workers []int
-	// ranges is by validator index. Together they cover each stripe f+1 times. Only a worker's is not empty.
+	// unmaskers lists validator indexes in increasing order.
+	unmaskers []int
+	// ranges is by validator index. Together they cover each stripe f+1 times. Only an unmasker's is not empty.
 	ranges []protocol.StripeRange
 }
 
-func newQuotaTable(workers []int, layout dispersal.Layout, stripeCount int) quotaTable {
-	table := quotaTable{workers: workers, ranges: make([]protocol.StripeRange, layout.ShardCount)}
-	for rank, index := range workers {
-		first := rank * stripeCount / len(workers)
-		end := (rank + layout.RowCount) * stripeCount / len(workers)
+func newQuotaTable(unmaskers []int, layout dispersal.Layout, stripeCount int) quotaTable {
+	table := quotaTable{unmaskers: unmaskers, ranges: make([]protocol.StripeRange, layout.ShardCount)}
+	for rank, index := range unmaskers {
+		first := rank * stripeCount / len(unmaskers)
+		end := (rank + layout.RowCount) * stripeCount / len(unmaskers)
 		table.ranges[index] = protocol.StripeRange{First: first, End: max(end, first+1)}
 	}
 	return table
@@ -35,8 +35,8 @@ func newQuotaTable(workers []int, layout dispersal.Layout, stripeCount int) quot
 // getMaxQuotaEnd bounds the position at which the quota of any table ends.
 func getMaxQuotaEnd(stripeCount int) int { return stripeCount + 2*stripeCount/3 }
 
-// listWorkers returns all validators if a quota would otherwise exceed two thirds of the stripes.
-func (aggregator *Aggregator) listWorkers() (workers []int) {
+// listUnmaskers returns all validators if a quota would otherwise exceed two thirds of the stripes.
+func (aggregator *Aggregator) listUnmaskers() (unmaskers []int) {
 	committee, hospitals := aggregator.State.Committee, aggregator.State.Membership.Hospitals
 	var rates []int64
 	var all []int
@@ -48,13 +48,13 @@ func (aggregator *Aggregator) listWorkers() (workers []int) {
 	now := aggregator.GetWallTime()
 	for index, key := range committee.Keys {
 		if aggregator.Peers.IsConnectedAt(key, now) && slowLinkRatio*rates[index] >= quorumRate {
-			workers = append(workers, index)
+			unmaskers = append(unmaskers, index)
 		}
 	}
-	if 2*len(workers) < 3*committee.GetThreshold() {
+	if 2*len(unmaskers) < 3*committee.GetThreshold() {
 		return all
 	}
-	return workers
+	return unmaskers
 }
 
 // updateQuotas follows the connections until the exchange of the sums begins.
@@ -62,14 +62,14 @@ func (aggregator *Aggregator) updateQuotas() {
 	if aggregator.closure != nil || aggregator.hasSentSum() {
 		return
 	}
-	workers, self := aggregator.listWorkers(), int(aggregator.Self)
-	if slices.Equal(workers, aggregator.quotas.workers) {
+	unmaskers, self := aggregator.listUnmaskers(), int(aggregator.Self)
+	if slices.Equal(unmaskers, aggregator.quotas.unmaskers) {
 		return
 	}
-	aggregator.quotas = newQuotaTable(workers, aggregator.State.Layout, len(aggregator.stripes))
+	aggregator.quotas = newQuotaTable(unmaskers, aggregator.State.Layout, len(aggregator.stripes))
 	aggregator.sumSources = aggregator.quotas.listSources(self, aggregator.State.Layout.RowCount)
 	switch own := aggregator.quotas.ranges[self]; {
-	case !aggregator.quotas.isWorker(self):
+	case !aggregator.quotas.isUnmasker(self):
 		aggregator.block = nil
 	case aggregator.block == nil || aggregator.block.StripeRange != own:
 		aggregator.beginBlock(blockQuota, own)
@@ -79,25 +79,25 @@ func (aggregator *Aggregator) updateQuotas() {
 	}
 }
 
-func (table quotaTable) isWorker(index int) bool { return table.ranges[index].End > 0 }
+func (table quotaTable) isUnmasker(index int) bool { return table.ranges[index].End > 0 }
 
-// listFollowers returns all workers around the ring, starting at index or else the next one.
+// listFollowers returns all unmaskers around the ring, starting at index or else the next one.
 func (table quotaTable) listFollowers(index int) []int {
-	rank, _ := slices.BinarySearch(table.workers, index)
-	return slices.Concat(table.workers[rank:], table.workers[:rank])
+	rank, _ := slices.BinarySearch(table.unmaskers, index)
+	return slices.Concat(table.unmaskers[rank:], table.unmaskers[:rank])
 }
 
-// listSources returns the other workers, starting with the k−1 that send their sums to index, and then all others.
+// listSources returns the other unmaskers, starting with the k−1 that send their sums to index, and then all others.
 func (table quotaTable) listSources(index, rowCount int) []int {
 	sources := table.listFollowers(index)
 	slices.Reverse(sources)
-	// The neighbors of a late worker would otherwise all replace it with the same one.
+	// The neighbors of a late unmasker would otherwise all replace it with the same one.
 	if others := sources[min(rowCount-1, len(sources)):]; len(others) > 0 {
 		first := index * replacementStride % len(others)
 		copy(others, slices.Concat(others[first:], others[:first]))
 	}
 	for offset := range table.ranges {
-		if other := (index + offset) % len(table.ranges); !table.isWorker(other) {
+		if other := (index + offset) % len(table.ranges); !table.isUnmasker(other) {
 			sources = append(sources, other)
 		}
 	}

@@ -51,7 +51,7 @@ func TestConnectedValidatorsDivideAllStripesWithoutARequest(t *testing.T) {
 }
 
 // The faulty validator is connected only to some others, so their tables of quotas differ.
-func TestValidatorsThatDisagreeOnTheWorkersRequestTheirColumns(t *testing.T) {
+func TestValidatorsThatDisagreeOnTheUnmaskersRequestTheirColumns(t *testing.T) {
 	const faulty = 6
 	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
 		envelope.IsDropped = envelope.From == faulty && envelope.To%2 == 0
@@ -77,8 +77,10 @@ func TestValidatorOnASlowLinkExchangesOnlyStripes(t *testing.T) {
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		kind := envelope.Message.Kind
 		isWithheld := kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == slow
-		envelope.IsDropped = isWithheld || envelope.From < slow && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
-		if (kind == wire.KindShardSum || kind == wire.KindShardRequest) && (envelope.From == slow || envelope.To == slow) {
+		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+		envelope.IsDropped = isWithheld || envelope.From < slow && isVote
+		isOnSlowLink := envelope.From == slow || envelope.To == slow
+		if isOnSlowLink && (kind == wire.KindShardSum || kind == wire.KindShardRequest) {
 			t.Errorf("validator %d sends validator %d a message of kind %d", envelope.From, envelope.To, kind)
 		}
 	}

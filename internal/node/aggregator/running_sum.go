@@ -31,7 +31,7 @@ func (aggregator *Aggregator) getShardReader(head *headShard) func() []uint32 {
 	return aggregator.Custodian.GetShardReader(head.batch.Digest)
 }
 
-// updateRunningSum brings the sum up to date with the shards at hand. If isDue, it broadcasts the sum once that has all.
+// updateRunningSum updates the sum with the available shards. If isDue, it broadcasts the sum once that has all.
 func (aggregator *Aggregator) updateRunningSum(isDue bool) {
 	summer, running := &aggregator.ownSum, &aggregator.ownSum.running
 	if running.isBusy || len(summer.heads) == 0 {

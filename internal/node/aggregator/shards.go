@@ -122,8 +122,8 @@ func (aggregator *Aggregator) updateHeads() {
 	}
 }
 
-// SendEarlySum uses the idle links shortly before the deadline to exchange the shard sums, if uploads appear to be over. A
-// sum of masked updates reveals nothing. If another batch follows, the sum is sent again.
+// SendEarlySum uses the idle links shortly before the deadline to exchange the shard sums, if uploads appear to be
+// over. A sum of masked updates reveals nothing. If another batch follows, the sum is sent again.
 func (aggregator *Aggregator) SendEarlySum(timeToDeadline time.Duration) {
 	state := aggregator.State
 	summer := &aggregator.ownSum
@@ -162,7 +162,7 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 	// On a slow link, a shard can wait behind the others until the close.
 	isIdle := summer.isEarlySumDue || aggregator.Host.Now().Sub(summer.lastBatchAt) >= aggregator.computeDispersalTime()
 	isDue := aggregator.closure != nil || !aggregator.Peers.IsConnected(gateway) ||
-		isIdle && aggregator.quotas.isWorker(int(aggregator.Self))
+		isIdle && aggregator.quotas.isUnmasker(int(aggregator.Self))
 	state := aggregator.State
 	isBusy := aggregator.closure == nil &&
 		aggregator.Peers.IsAnyBusy([]identity.PublicKey{gateway}, state.Domain.Round, state.Phase)
@@ -190,14 +190,14 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 }
 
 // isRepairPostponed reports that k+f other sums exist, or that a validator on a slow link can expect them from the
-// workers, so that the round probably ends without this validator's. Its shard may be waiting behind the gateway's
+// unmaskers, so that the round probably ends without this validator's. Its shard may be waiting behind the gateway's
 // sums. But faulty validators may have announced theirs to this one alone, so the wait after the close lasts only as
 // long as a trickling gateway could make it.
 func (aggregator *Aggregator) isRepairPostponed() bool {
 	state, quotas := aggregator.State, aggregator.quotas
 	isDecoded := aggregator.closure != nil && !aggregator.isDecoding(blockQuota) && aggregator.HasEnoughAnnouncedSums()
 	isDispensable := isDecoded ||
-		!quotas.isWorker(int(aggregator.Self)) && len(quotas.workers) >= 2*state.Layout.RowCount-1
+		!quotas.isUnmasker(int(aggregator.Self)) && len(quotas.unmaskers) >= 2*state.Layout.RowCount-1
 	trickleTime := transfer.ComputeLinkTime(aggregator.Host, 2*state.Layout.RowCount*aggregator.getShardSize())
 	timeout := aggregator.TimeoutFactor.Scale(2*transfer.StallTimeout + trickleTime)
 	return isDispensable && (aggregator.closure == nil || aggregator.Host.Now().Sub(aggregator.closedAt) < timeout)

@@ -14,7 +14,7 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// stripe is a range of columns in all k rows of the code. Validators share the unmasking: each worker computes its
+// stripe is a range of columns in all k rows of the code. Validators share the unmasking: each unmasker computes a
 // quota of stripes and announces their digests. A stripe is known once it is computed locally, or once f+1 validators,
 // and so an honest one, have announced the digest of its fetched content.
 type stripe struct {

@@ -39,8 +39,8 @@ func (summer *shardSummer) cancelSentSum() {
 	}
 }
 
-// broadcastShardSum announces sum, which covers all finalized batches and no longer changes, to every validator. A
-// worker sends the next k−1 workers the columns of their quotas, so that each has k sums.
+// broadcastShardSum announces sum, which covers all finalized batches and no longer changes, to every validator. An
+// unmasker sends the next k−1 unmaskers the columns of their quotas, so that each has k sums.
 func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	context, batchCount := aggregator.State.Context, len(aggregator.State.Batches)
 	summer := &aggregator.ownSum
@@ -49,7 +49,7 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	summer.sent = sent
 	summer.sentCount++
 	aggregator.addOwnSum()
-	if quotas, self := aggregator.quotas, int(aggregator.Self); quotas.isWorker(self) {
+	if quotas, self := aggregator.quotas, int(aggregator.Self); quotas.isUnmasker(self) {
 		for _, index := range quotas.listFollowers(self)[1:context.Layout.RowCount] {
 			aggregator.SendShardSum(identity.ValidatorIndex(index), quotas.ranges[index])
 		}
@@ -57,7 +57,8 @@ func (aggregator *Aggregator) broadcastShardSum(sum []uint32) {
 	aggregator.runWork(func() func() {
 		digests := make([]wire.Digest, len(aggregator.stripes))
 		parallel.ForEach(len(digests), func(index int) {
-			digests[index] = hashShardSum(context.Domain, sum[aggregator.getColumn(index):aggregator.getColumn(index+1)])
+			columns := sum[aggregator.getColumn(index):aggregator.getColumn(index+1)]
+			digests[index] = hashShardSum(context.Domain, columns)
 		})
 		message := wire.NewMessage(wire.KindShardSumDigest,
 			protocol.ShardSumDigest{Round: context.Domain.Round, BatchCount: batchCount, Digests: digests})

@@ -28,7 +28,7 @@ func (custodian *Custodian) countMemoryShards() int {
 }
 
 // KeepsShardsOnDisk reports that a shard of each hospital would not fit the memory. Each shard then has a segment of
-// its own, and only the latest stay in memory. Small shards are not worth a sync and a read each, whatever their number.
+// its own, and only the latest stay in memory. Any number of small shards stays, to save a sync and reads each.
 func (custodian *Custodian) KeepsShardsOnDisk() bool { return custodian.keepsShardsOnDisk }
 
 // evictOldShards frees the shards beyond ShardMemoryBytes.
@@ -101,7 +101,8 @@ func (custodian *Custodian) serveStoredShard(from identity.GatewayIndex, held *s
 			if shard == nil {
 				custodian.ForgetShard(held.subject)
 			} else {
-				message = message.WithBody(field.AsBytes(shard)).WithPriority(custodian.chargeRepair(from, held.subject))
+				priority := custodian.chargeRepair(from, held.subject)
+				message = message.WithBody(field.AsBytes(shard)).WithPriority(priority)
 			}
 			custodian.Host.Send(custodian.State.GetGatewayKey(from), message)
 		}

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// OffsetAlignment is the granularity of offsets, in elements, and TileLength a multiple that fits the L1 cache.
+	// OffsetAlignment is the granularity of offsets, in elements.
 	OffsetAlignment = 1024
-	TileLength      = 4 * OffsetAlignment
+	// TileLength elements fit the L1 cache.
+	TileLength = 4 * OffsetAlignment
 	// maxMaskLength is the number of words that the 32-bit block index addresses.
 	maxMaskLength = blockLength << 32
 	// chunkLength is the number of elements over which a kernel amortizes the setup of one seed.
