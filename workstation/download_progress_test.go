@@ -27,6 +27,14 @@ func reportProgress(progress transport.Progress, progressTime, answerTime time.D
 	}
 }
 
+// reportUnreadiness is behave at a gateway whose heartbeats say that it is not ready.
+func reportUnreadiness(behave behavior) behavior {
+	return func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+		transport.ReportHeartbeat(ctx, &transport.Heartbeat{IsUnready: true})
+		return behave(ctx, request, serve)
+	}
+}
+
 func TestModelIsDownloadedElsewhereOnlyWithoutProgress(t *testing.T) {
 	const never, timeout = 24 * time.Hour, failover.DownloadTimeout
 	for name, test := range map[string]struct {
@@ -38,6 +46,10 @@ func TestModelIsDownloadedElsewhereOnlyWithoutProgress(t *testing.T) {
 		"own gateway fetches": {false, reportProgress(transport.ProgressFetching, never, 4*timeout), 1, 4 * timeout},
 		"own gateway stops":   {false, reportProgress(transport.ProgressFetching, timeout, never), 2, 2 * timeout},
 		"own gateway lies":    {false, reportProgress(transport.ProgressFetching, never, never), 2, 16 * time.Minute},
+		"unready one fetches": {
+			false, reportUnreadiness(reportProgress(transport.ProgressFetching, never, timeout)), 1, timeout,
+		},
+		"unready one is idle": {false, reportUnreadiness(beStalled), 2, silenceTimeout},
 		"remote one fetches":  {true, reportProgress(transport.ProgressFetching, never, never), 2, timeout},
 	} {
 		runSimulated(t, name, func(t *testing.T) {

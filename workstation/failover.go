@@ -25,6 +25,8 @@ type operation struct {
 	stallTimeout time.Duration
 	phaseEnd     time.Time
 	spread       int
+	// isDownload is failover.Request.IsDownload.
+	isDownload bool
 	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
 	watchesForRollback bool
 	// proveRefusal, if not nil, asks a validator that refused for a certified entry that settles the
@@ -60,6 +62,7 @@ func (client *Client) startOperation(options operation) *operationDriver {
 	request := failover.Request{
 		Round: options.round, Timeout: options.stallTimeout, PhaseEnd: options.phaseEnd, Spread: options.spread,
 		Position:    binary.LittleEndian.Uint16(key[:]),
+		IsDownload:  options.isDownload,
 		IsSmallRead: options.uploadRound == nil && options.checkInRound == nil && options.spread == 0,
 	}
 	if round := options.uploadRound; round != nil {

@@ -150,19 +150,24 @@ func (round *Round) checkEligibility() error {
 }
 
 // GetModel returns the global model as a safetensors file, which the caller must not modify. It downloads the
-// model unless the client already holds it, and takes unchanged tensors from that of an earlier round.
+// model unless the client already holds it, and gets only what has changed if it holds that of an earlier round.
 func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 	if model := round.getCachedModel(); model != nil {
 		return model, nil
 	}
 	options := operation{
 		name: "get the model", round: round.GetNumber(), stallTimeout: failover.DownloadTimeout,
-		spread: failover.DownloadSpread,
+		spread: failover.DownloadSpread, isDownload: true,
 	}
 	download := failover.NewDownload(time.Now(), &round.opening.Opening, round.enrollment.Hospital)
+	remote := round.newRemoteDownload()
 	model, err := runWithFailover(ctx, round.client, options,
 		func(ctx context.Context, attempt *attempt) ([]byte, error) {
-			return round.downloadModel(attempt.watchDownload(ctx, download), attempt, round.findBaseModel())
+			ctx = attempt.watchDownload(ctx, download)
+			if attempt.isAtOwnGateway() {
+				return round.downloadModel(ctx, attempt, round.findBaseModel())
+			}
+			return round.downloadRemoteModel(ctx, attempt, remote)
 		})
 	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && round.hasMaskedUpdate() {
 		return nil, fmt.Errorf("round %d: validators refuse the model: %s", failure.Round, failure.Reason)
@@ -176,6 +181,11 @@ func (round *Round) SetModel(model []byte) error {
 	if err := submission.VerifyContent("model", model, round.opening.Model); err != nil {
 		return err
 	}
+	round.setVerifiedModel(model)
+	return nil
+}
+
+func (round *Round) setVerifiedModel(model []byte) {
 	client := round.client
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
@@ -185,7 +195,6 @@ func (round *Round) SetModel(model []byte) error {
 		client.retainedModel = nil
 	}
 	client.model, client.modelDigest = model, round.opening.Model
-	return nil
 }
 
 func (round *Round) getCachedModel() []byte {

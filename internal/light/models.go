@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/host"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -42,14 +41,13 @@ func (cache *modelCache) Write(digest wire.Digest, data []byte, _ func()) {
 	// Beside the retained artifacts, only the latest one stays in memory.
 	cache.dropUnwritten()
 	cache.unwritten[digest] = data
-	// The aggregate of a step is needed only until it is applied.
-	if !slices.Contains(cache.retained, digest) || !cache.isAggregate(digest) {
-		cache.writeToDisk(digest)
-	}
+	cache.writeToDisk(digest)
 }
 
-func (cache *modelCache) isAggregate(digest wire.Digest) bool {
-	return cache.light.roles.view.Opening.IsAggregate(digest)
+// WriteAggregate implements artifact.Holder. The aggregate of a step stays in memory until it is applied.
+func (cache *modelCache) WriteAggregate(digest wire.Digest, data []byte, _ func()) {
+	cache.dropUnwritten()
+	cache.unwritten[digest] = data
 }
 
 func (cache *modelCache) dropUnwritten() {
@@ -82,13 +80,31 @@ func (cache *modelCache) Read(digest wire.Digest, use func(data []byte)) {
 		cache.light.Host.After(0, func() { use(data) })
 		return
 	}
+	cache.Cache.Read(digest, cache.watchRead(digest, use))
+}
+
+// ReadCopy is artifact.Cache.ReadCopy that also finds an artifact in memory.
+func (cache *modelCache) ReadCopy(digest wire.Digest, use func(data []byte)) {
+	data := cache.unwritten[digest]
+	if data == nil {
+		cache.Cache.ReadCopy(digest, cache.watchRead(digest, use))
+		return
+	}
+	cache.light.Host.Go(func() func() {
+		clone := slices.Clone(data)
+		return func() { use(clone) }
+	})
+}
+
+// watchRead returns use, and counts the time until its call toward isDiskHung.
+func (cache *modelCache) watchRead(digest wire.Digest, use func(data []byte)) func(data []byte) {
 	if cache.readingSince[digest].IsZero() {
 		cache.readingSince[digest] = cache.light.Host.Now()
 	}
-	cache.Cache.Read(digest, func(data []byte) {
+	return func(data []byte) {
 		delete(cache.readingSince, digest)
 		use(data)
-	})
+	}
 }
 
 // Retain drops every artifact that is not in retained, if that differs from the last list, and goes on writing the
@@ -100,7 +116,7 @@ func (cache *modelCache) Retain(retained []wire.Digest) {
 		cache.Cache.Retain(retained)
 	}
 	for _, digest := range retained {
-		if cache.unwritten[digest] != nil && !cache.isAggregate(digest) {
+		if cache.unwritten[digest] != nil && !cache.light.roles.view.Opening.IsAggregate(digest) {
 			cache.writeToDisk(digest)
 		}
 	}
@@ -109,7 +125,7 @@ func (cache *modelCache) Retain(retained []wire.Digest) {
 // isDiskHung reports whether a read or write has lasted a contact timeout longer than a model takes on a slow link.
 func (cache *modelCache) isDiskHung() bool {
 	light := cache.light
-	modelTime := host.ComputeSlowLinkTime(field.ElementSize * light.context.Study.Manifest.CountParameters())
+	modelTime := host.ComputeSlowLinkTime(light.context.MaxArtifactBytes)
 	limit := light.Host.Now().Add(-light.peers.GetContactTimeout() - modelTime)
 	startTimes := append(slices.Collect(maps.Values(cache.readingSince)), cache.writingSince)
 	return slices.ContainsFunc(startTimes, func(start time.Time) bool { return !start.IsZero() && start.Before(limit) })

@@ -3,6 +3,7 @@ package model
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // GetAveragedSize returns the length of the result of ExtractAveraged.
@@ -59,4 +60,43 @@ func (manifest *Manifest) ReplaceAveraged(base, averaged []byte) ([]byte, error)
 		}
 	}
 	return file, nil
+}
+
+// FilePart is the header of a canonical file, or the data of one of its tensors.
+type FilePart struct {
+	Data   []byte
+	IsKept bool
+	// Original, if not 0, is the index of an earlier part with the same Data, to which this one is tied.
+	Original int
+}
+
+// SplitFile returns the parts of file in order, or nil unless it is a canonical file of manifest, which may be nil.
+func (manifest *Manifest) SplitFile(file []byte) []FilePart {
+	if manifest == nil {
+		return nil
+	}
+	layout := requireValue(manifest.newLayout())
+	tensors, err := manifest.splitCanonical(layout, file)
+	if err != nil {
+		return nil
+	}
+	var indexes []int
+	for index, spec := range manifest.Tensors {
+		if manifest.isStored(spec) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(indexes, func(left, right int) int { return layout.Offsets[left] - layout.Offsets[right] })
+	parts := []FilePart{{Data: file[:len(layout.Header)]}}
+	originals := map[string]int{}
+	for _, index := range indexes {
+		spec := manifest.Tensors[index]
+		part := FilePart{Data: tensors[index], IsKept: spec.Rule == Kept, Original: originals[spec.getSourceName()]}
+		if part.Original == 0 || !bytes.Equal(parts[part.Original].Data, part.Data) {
+			part.Original = 0
+			originals[spec.getSourceName()] = len(parts)
+		}
+		parts = append(parts, part)
+	}
+	return parts
 }

@@ -103,6 +103,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	state, entry := round.Open(snapshot)
 	state.Governance.SetFoundingManifest(&node.Genesis.Membership.Manifest)
 	node.state = state
+	node.artifacts.Manifest = &state.Study.Manifest
 	node.openedAt = node.Host.Now()
 	node.log.Append(snapshot.Frontier, [][]byte{entry})
 	node.updateAccess()

@@ -5,12 +5,17 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/rice"
+	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
 // MaxModelStepCount limits the steps of an opening. More aggregates than that are rarely smaller than the model.
 const MaxModelStepCount = 4
+
+// MaxArtifactRangeBytes limits a range of GetArtifact, and so what a broken download loses.
+const MaxArtifactRangeBytes = 16 << 20
 
 // ModelStep records how a round has applied its aggregate. With it, whoever holds the previous model can download the
 // aggregate, which is less than half as large, instead of the next model (journal/aggregate-downloads.md).
@@ -25,22 +30,29 @@ type ModelStep struct {
 	Test      model.NormTest
 }
 
-// Apply repeats the step on base, and verifies the digests of the result. aggregate must be 4-byte aligned.
+// EstimateAggregateSize returns about the bytes of the packed aggregate.
+func (step *ModelStep) EstimateAggregateSize(manifest *model.Manifest) int {
+	return rice.EstimateSize(manifest.GetUpdateLength(step.Encoding.Metrics), step.Test.Norm)
+}
+
+// Apply repeats the step, overwrites base with the result, and verifies its digests. aggregate must be 4-byte aligned.
 func (step *ModelStep) Apply(
 	manifest *model.Manifest, base model.TrainingState, aggregate []byte,
 ) (model.TrainingState, error) {
 	if len(aggregate)%field.ElementSize != 0 {
 		return base, fmt.Errorf("the aggregate has %d bytes, expected a multiple of 4", len(aggregate))
 	}
-	next, _ := manifest.ApplyOptimizer(step.Optimizer, base, field.AsVector[int32](aggregate), step.Encoding,
+	next, _ := manifest.ApplyOptimizerInPlace(step.Optimizer, base, field.AsVector[int32](aggregate), step.Encoding,
 		step.Credited, step.Test)
-	if actual := wire.HashBytes(next.Model); actual != step.Model {
-		return base, fmt.Errorf("the aggregate of round %d leads to model %v, expected %v",
-			step.Encoding.Round, actual, step.Model)
-	}
-	if next.OptimizerState != nil && wire.HashBytes(next.OptimizerState) != step.State {
-		return base, fmt.Errorf("the aggregate of round %d does not lead to optimizer state %v",
-			step.Encoding.Round, step.State)
+	var actual [2]wire.Digest
+	parallel.ForEach(len(actual), func(index int) {
+		if content := [][]byte{next.Model, next.OptimizerState}[index]; content != nil {
+			actual[index] = wire.HashBytes(content)
+		}
+	})
+	if expected := [2]wire.Digest{step.Model, step.State}; actual != expected {
+		return next, fmt.Errorf("the aggregate of round %d leads to the model and optimizer state %v, expected %v",
+			step.Encoding.Round, actual, expected)
 	}
 	return next, nil
 }

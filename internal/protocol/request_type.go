@@ -31,15 +31,17 @@ type requestType struct {
 }
 
 var requestTypes = map[Operation]requestType{
-	GetOpening:       {scalarLimits, listOpeningArguments},
-	SubmitCheckIn:    {MemberRequestLimits, listCheckIn},
-	GetRoster:        {scalarLimits, listRound},
-	BeginUpload:      {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.NormLevels, &r.IsRepeated} }},
-	FinishUpload:     {scalarLimits, listRound},
-	Countersign:      {countersignLimits, listCountersignature},
-	GetReceipt:       {scalarLimits, listRound},
-	GetResult:        {scalarLimits, listRound},
-	GetArtifact:      {scalarLimits, func(r *Request) []any { return []any{&r.Digest, &r.HasKeptTensors} }},
+	GetOpening:    {scalarLimits, listOpeningArguments},
+	SubmitCheckIn: {MemberRequestLimits, listCheckIn},
+	GetRoster:     {scalarLimits, listRound},
+	BeginUpload:   {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.NormLevels, &r.IsRepeated} }},
+	FinishUpload:  {scalarLimits, listRound},
+	Countersign:   {countersignLimits, listCountersignature},
+	GetReceipt:    {scalarLimits, listRound},
+	GetResult:     {scalarLimits, listRound},
+	GetArtifact: {scalarLimits, func(r *Request) []any {
+		return []any{&r.Digest, &r.HasKeptTensors, &r.Start, &r.End, &r.IsPacked}
+	}},
 	GetCheckpoint:    {scalarLimits, func(r *Request) []any { return []any{&r.KnownSize} }},
 	GetEntries:       {scalarLimits, listRange},
 	GetProofs:        {scalarLimits, listRange},

@@ -100,11 +100,11 @@ func (disk *Disk) saveBatchCount() error {
 // loadBatchCount returns 0, which is a valid lower bound, if the file is absent or damaged.
 func loadBatchCount(files vfs.FS, directory string) (uint64, error) {
 	content, err := readFile(files, files.PathJoin(directory, batchCountFileName))
-	if err != nil || len(content) != blobHeaderSize+8 {
+	if err != nil || len(content) != BlobHeaderSize+8 {
 		return 0, ignoreAbsence(err)
 	}
-	if !bytes.Equal(content[:blobHeaderSize], computeBlobHeader(batchCountFileName, content[blobHeaderSize:])) {
+	if !bytes.Equal(content[:BlobHeaderSize], computeBlobHeader(batchCountFileName, content[BlobHeaderSize:])) {
 		return 0, nil
 	}
-	return binary.BigEndian.Uint64(content[blobHeaderSize:]), nil
+	return binary.BigEndian.Uint64(content[BlobHeaderSize:]), nil
 }

@@ -17,7 +17,7 @@ import (
 //	| "FLB1" | CRC-32C of name and content: uint32 | content length: uint64 | content |    (big-endian)
 const (
 	blobMagic      = "FLB1"
-	blobHeaderSize = 16
+	BlobHeaderSize = 16
 	blobSuffix     = ".blob"
 )
 
@@ -65,7 +65,7 @@ func (disk *Disk) ReadBlob(name string) ([]byte, bool) {
 
 // ReadBlobRange implements Store.
 func (disk *Disk) ReadBlobRange(name string, buffer []byte, offset int) (byteCount int) {
-	return disk.readRange(disk.files, disk.getBlobPath(name), buffer, int64(blobHeaderSize+offset))
+	return disk.readRange(disk.files, disk.getBlobPath(name), buffer, int64(BlobHeaderSize+offset))
 }
 
 func (disk *Disk) readBlobFile(name string) ([]byte, error) {
@@ -82,10 +82,10 @@ func (disk *Disk) readBlobFile(name string) ([]byte, error) {
 
 // DecodeBlob verifies content, the file of the blob name, and returns its data.
 func DecodeBlob(name string, content []byte) ([]byte, error) {
-	if len(content) < blobHeaderSize {
+	if len(content) < BlobHeaderSize {
 		return nil, errCorruptBlob
 	}
-	header, data := content[:blobHeaderSize], content[blobHeaderSize:]
+	header, data := content[:BlobHeaderSize], content[BlobHeaderSize:]
 	if !bytes.Equal(header, computeBlobHeader(name, data)) {
 		return nil, errCorruptBlob
 	}

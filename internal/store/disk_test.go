@@ -141,7 +141,7 @@ func TestFlippedBitDeletesBlob(t *testing.T) {
 	files := vfs.NewMem()
 	disk := openTestDisk(t, files)
 	defer closeTestDisk(t, disk)
-	for bit := range 8 * (blobHeaderSize + 20) {
+	for bit := range 8 * (BlobHeaderSize + 20) {
 		disk.WriteBlob("shards/a", makeRandomBytes(20))
 		findFileData(t, files, "blobs", blobSuffix)[bit/8] ^= 1 << (bit % 8)
 		if _, isFound := disk.ReadBlob("shards/a"); isFound || len(disk.ListBlobs("shards")) != 0 {
@@ -312,7 +312,7 @@ func TestLargeBlobSurvivesDirectWrites(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer closeTestDisk(t, disk)
-	for _, length := range []int{2<<20 - blobHeaderSize, 5<<20 + 123} {
+	for _, length := range []int{2<<20 - BlobHeaderSize, 5<<20 + 123} {
 		expected := makeRandomBytes(length)
 		disk.WriteBlob("large", expected[:1001], nil, expected[1001:])
 		if actual, _ := disk.ReadBlob("large"); !bytes.Equal(actual, expected) {

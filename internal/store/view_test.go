@@ -63,7 +63,7 @@ func TestViewKeepsDeletedFilesAndDeletesNone(t *testing.T) {
 	for _, name := range []string{"deleted", "damaged", "secret/share"} {
 		disk.WriteBlob(name, []byte(name))
 	}
-	requireNoError(t, os.Truncate(disk.getBlobPath("damaged"), blobHeaderSize))
+	requireNoError(t, os.Truncate(disk.getBlobPath("damaged"), BlobHeaderSize))
 	view, err := OpenView(directory)
 	requireNoError(t, err)
 	defer view.Close()

@@ -185,7 +185,7 @@ func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*pr
 		if err != nil {
 			return nil, err
 		}
-		reportHeartbeat(ctx, heartbeat)
+		ReportHeartbeat(ctx, heartbeat)
 		if heartbeat.ReceivedCount > 0 {
 			ReportProgress(ctx, ProgressFetching)
 		}

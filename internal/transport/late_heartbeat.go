@@ -58,7 +58,8 @@ func startLateTimer(ctx context.Context, delay time.Duration) (stop func(isAnswe
 	}
 }
 
-func reportHeartbeat(ctx context.Context, heartbeat *Heartbeat) {
+// ReportHeartbeat runs the handler of ctx, if there is one.
+func ReportHeartbeat(ctx context.Context, heartbeat *Heartbeat) {
 	if handle, isSet := ctx.Value(lateHeartbeatKey{}).(func(bool, bool)); isSet {
 		handle(false, heartbeat.IsUnready)
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile/encryption"
 	"tavora.example/fedledger/internal/node/custody"
@@ -105,12 +106,20 @@ func (source *backupSource) writeArchive(backupPath string, addSegments func(*zi
 
 func (source *backupSource) addStoreFiles(archive *zip.Writer) error {
 	var blobNames []string
-	err := source.view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) error {
+	keptCopyNames := map[string]string{}
+	err := source.view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) (err error) {
 		if blobName, isBlob := store.ParseBlobPath(name); isBlob {
 			blobNames = append(blobNames, blobName)
+			if source.copyDirectory != "" && artifact.IsKeptBlob(blobName) {
+				keptCopyNames[name], err = source.copyKeptBlob(blobName, content)
+				return err
+			}
 		}
 		return addContent(archive, dataPrefix+name, content)
 	})
+	if err == nil && len(keptCopyNames) > 0 {
+		err = addList(archive, keptListName, keptCopyNames)
+	}
 	if err != nil {
 		return err
 	}

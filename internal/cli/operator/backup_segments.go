@@ -42,20 +42,37 @@ func (archive *backupArchive) loadSegmentList() error {
 		if _, isValid := segment.ParseName(name); !isValid || !filepath.IsLocal(copyName) {
 			return fmt.Errorf("%s maps %q to %q, expected names of segments", segmentListName, name, copyName)
 		}
-		path := filepath.Join(filepath.Dir(archive.file.Name()), store.SegmentDirectoryName, copyName)
-		archive.segments[name] = segmentCopy{archive, path}
+		archive.segments[name] = archive.openSharedCopy(copyName)
 	}
 	return err
 }
 
-// segmentCopy reads a segment of an incremental backup without holding a descriptor.
-type segmentCopy struct {
+// sharedCopy reads a file that the archives of an incremental backup share, without holding a descriptor.
+type sharedCopy struct {
 	archive *backupArchive
 	path    string
 }
 
+func (archive *backupArchive) openSharedCopy(name string) sharedCopy {
+	return sharedCopy{archive, filepath.Join(filepath.Dir(archive.file.Name()), store.SegmentDirectoryName, name)}
+}
+
+func (source sharedCopy) readAll() ([]byte, error) {
+	file, err := os.Stat(source.path)
+	if err != nil {
+		return nil, err
+	}
+	// The plaintext is no longer than the file.
+	content := make([]byte, file.Size())
+	length, err := source.ReadAt(content, 0)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return content[:length], err
+}
+
 // ReadAt implements io.ReaderAt.
-func (source segmentCopy) ReadAt(buffer []byte, offset int64) (int, error) {
+func (source sharedCopy) ReadAt(buffer []byte, offset int64) (int, error) {
 	file, err := os.Open(source.path)
 	if err != nil {
 		return 0, err
@@ -92,8 +109,8 @@ func (archive *backupArchive) restoreSegments(directory, dataDirectory string) (
 	return lostCount, nil
 }
 
-// openView extracts the records into a new subdirectory of parentDirectory, which closeView deletes. The view has no
-// blobs, and reads the segments from the backup.
+// openView extracts the records into a new subdirectory of parentDirectory, which closeView deletes. The view lists
+// no blobs, and reads their ranges and the segments from the backup.
 func (archive *backupArchive) openView(parentDirectory string) (view *store.View, closeView func(), err error) {
 	dataDirectory, err := os.MkdirTemp(parentDirectory, ".fedledger-records-*")
 	if err != nil {
@@ -111,7 +128,7 @@ func (archive *backupArchive) openView(parentDirectory string) (view *store.View
 	if err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(dataDirectory))
 	}
-	view.Store = backupStore{view.Store, archive.segments}
+	view.Store = backupStore{view.Store, archive.segments, archive.blobs}
 	return view, func() {
 		view.Close()
 		_ = os.RemoveAll(dataDirectory)
@@ -121,7 +138,7 @@ func (archive *backupArchive) openView(parentDirectory string) (view *store.View
 // backupStore is a Store for reading whose segments are those of a backup.
 type backupStore struct {
 	store.Store
-	segments map[string]io.ReaderAt
+	segments, blobs map[string]io.ReaderAt
 }
 
 // ListSegments implements store.Store.

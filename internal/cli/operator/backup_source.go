@@ -30,6 +30,8 @@ type backupSource struct {
 	role          founding.Role
 	// requiresLedger is false for a light gateway, and for a validator that has executed no block.
 	requiresLedger bool
+	// copyDirectory holds the files that the archives of an incremental backup share. It is "" for any other.
+	copyDirectory string
 	// view is nil if the backup omits the data.
 	view *store.View
 }

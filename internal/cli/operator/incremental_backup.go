@@ -25,6 +25,7 @@ import (
 //
 //	KEY-ENTRIES-TIME.backup  an archive without segments, in which segmentListName maps each to its copy
 //	segments/NAME.TAG        TAG follows from the segment's root and the recipients, which may change
+//	segments/kept-HASH.TAG   the kept tensors of a model (keptListName)
 const (
 	segmentListName = "segments.json"
 	archiveSuffix   = ".backup"
@@ -43,7 +44,8 @@ func WriteIncrementalBackup(
 		return BackupContents{}, err
 	}
 	defer source.close()
-	copyNames, err := source.copyNewSegments(ctx, filepath.Join(backupDirectory, store.SegmentDirectoryName))
+	source.copyDirectory = filepath.Join(backupDirectory, store.SegmentDirectoryName)
+	copyNames, err := source.copyNewSegments(ctx)
 	if err != nil {
 		return BackupContents{}, err
 	}
@@ -51,11 +53,7 @@ func WriteIncrementalBackup(
 	name := fmt.Sprintf("%s%012d-%s%s",
 		prefix, source.contents.EntryCount, time.Now().UTC().Format("20060102T150405.000Z"), archiveSuffix)
 	err = source.writeArchive(filepath.Join(backupDirectory, name), func(archive *zip.Writer) error {
-		list, err := json.Marshal(copyNames)
-		if err != nil {
-			return err
-		}
-		return addContent(archive, segmentListName, bytes.NewReader(list))
+		return addList(archive, segmentListName, copyNames)
 	})
 	if err != nil {
 		return BackupContents{}, err
@@ -65,10 +63,9 @@ func WriteIncrementalBackup(
 }
 
 // copyNewSegments returns the name of each segment's copy in copyDirectory.
-func (source *backupSource) copyNewSegments(
-	ctx context.Context, copyDirectory string,
-) (_ map[string]string, err error) {
+func (source *backupSource) copyNewSegments(ctx context.Context) (_ map[string]string, err error) {
 	defer store.RecoverFailure(&err)
+	copyDirectory := source.copyDirectory
 	if source.contents.Round == 0 {
 		return nil, nil
 	}
@@ -94,18 +91,31 @@ func (source *backupSource) copyNewSegments(
 		if err != nil {
 			return nil, err
 		}
-		// The copy gets the owner of its directory, because that user's later archives share it. It holds no key.
-		err = durable.CreateFile(filepath.Join(copyDirectory, copyName), 0o600, func(output io.Writer) error {
-			return source.options.Keyring.Encrypt(output, func(plaintext io.Writer) error {
-				_, err := content.WriteTo(plaintext)
-				return err
-			})
-		})
+		err = source.createSharedCopy(copyName, content)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return copyNames, nil
+}
+
+// createSharedCopy gives the copy the owner of its directory, because that user's later archives share it. It holds no
+// key.
+func (source *backupSource) createSharedCopy(name string, content io.Reader) error {
+	return durable.CreateFile(filepath.Join(source.copyDirectory, name), 0o600, func(output io.Writer) error {
+		return source.options.Keyring.Encrypt(output, func(plaintext io.Writer) error {
+			_, err := io.Copy(plaintext, content)
+			return err
+		})
+	})
+}
+
+func addList(archive *zip.Writer, name string, copyNames map[string]string) error {
+	list, err := json.Marshal(copyNames)
+	if err != nil {
+		return err
+	}
+	return addContent(archive, name, bytes.NewReader(list))
 }
 
 // listNames returns the sorted names in directory that have prefix and suffix.

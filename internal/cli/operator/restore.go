@@ -26,8 +26,10 @@ type backupArchive struct {
 	file      *os.File
 	plaintext *io.SectionReader
 	keyring   *encryption.Keyring
-	// segments holds the segments of the log by name.
-	segments map[string]io.ReaderAt
+	// segments holds the segments of the log by name, and blobs the files of the blobs.
+	segments, blobs map[string]io.ReaderAt
+	// keptCopyNames is the content of keptListName.
+	keptCopyNames map[string]string
 }
 
 func openBackup(backupPath string) (*backupArchive, error) {
@@ -60,7 +62,7 @@ func (archive *backupArchive) loadDirectory() (err error) {
 		err = archive.verifyNames()
 	}
 	if err == nil {
-		err = archive.loadSegmentList()
+		err = errors.Join(archive.loadSegmentList(), archive.loadBlobList())
 	}
 	if err != nil {
 		return fmt.Errorf("open backup %s: %w", archive.file.Name(), err)
@@ -104,6 +106,7 @@ func (archive *backupArchive) readFile(name string) ([]byte, error) {
 // omitData removes the files of the data directory from the lists of archive.
 func (archive *backupArchive) omitData() {
 	archive.segments = nil
+	archive.keptCopyNames = nil
 	archive.File = slices.DeleteFunc(archive.File, func(file *zip.File) bool {
 		return strings.HasPrefix(file.Name, dataPrefix)
 	})
@@ -126,6 +129,9 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
 	lostSegmentCount, err := archive.restoreSegments(directory, dataDirectory)
+	if err == nil {
+		err = archive.restoreKeptCopies(directory, dataDirectory)
+	}
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}

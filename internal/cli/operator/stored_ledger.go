@@ -54,11 +54,11 @@ func (files *serviceFiles) readLedger(records store.Store) (stored storedLedger,
 	if _, certifiedSize := certifier.GetLatest(); certifiedSize == 0 {
 		stored.checkpointError = fmt.Errorf("%w: the log has no checkpoint yet", errIncompleteData)
 	}
-	stored.blobNames = files.listRequiredBlobs(state)
+	stored.blobNames = files.listRequiredBlobs(state, records)
 	return stored, nil
 }
 
-func (files *serviceFiles) listRequiredBlobs(state *round.State) (names []string) {
+func (files *serviceFiles) listRequiredBlobs(state *round.State, records store.Store) (names []string) {
 	for _, hospital := range state.Membership.Hospitals {
 		if hospital.Standby.Key == files.key {
 			return nil // A standby of format 2 stored a ledger without its models.
@@ -92,6 +92,9 @@ func (files *serviceFiles) listRequiredBlobs(state *round.State) (names []string
 	})
 	for _, digest := range digests {
 		names = append(names, artifact.GetBlobName(digest))
+		if keptName := artifact.FindKeptBlob(records, digest); keptName != "" && !slices.Contains(names, keptName) {
+			names = append(names, keptName)
+		}
 	}
 	return names
 }

@@ -84,7 +84,11 @@ func (archive *backupArchive) verifyChecksums(ctx context.Context) (blobNames []
 			return nil, fmt.Errorf("%s: %w", file.Name, err)
 		}
 	}
-	return blobNames, nil
+	err = archive.visitKeptCopies(func(_, name string, _ []byte) error {
+		blobNames = append(blobNames, name)
+		return ctx.Err()
+	})
+	return blobNames, err
 }
 
 func verifySegments(ctx context.Context, view *store.View) (err error) {

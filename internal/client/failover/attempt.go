@@ -17,6 +17,10 @@ type Attempt struct {
 	receiptDeadline time.Time
 	// silentSince is zero while the gateway's heartbeats are punctual and report that a quorum hears it.
 	silentSince time.Time
+	// fetchingUntil is the time for which an own gateway that is fetching a model is not left for another hospital.
+	fetchingUntil time.Time
+	// hasBodyStarted is set with the first response of a download, which may have many.
+	hasBodyStarted bool
 	// isOnlyLate is set while a late heartbeat is the only reason for silentSince.
 	isOnlyLate bool
 	// isStartedAsRepeated is the result of IsRepeatedUpload at the start. isAccepted is set by RecordUploadStart, and
@@ -75,6 +79,7 @@ func (attempt *Attempt) applyRules(now time.Time, output *Output) {
 		abandonAt = holdEnd
 	}
 	silenceEnd := attempt.silentSince.Add(attempt.operation.machine.config.SilenceTimeout)
+	silenceEnd = slices.MaxFunc([]time.Time{silenceEnd, attempt.fetchingUntil}, time.Time.Compare)
 	if isSilent && silenceEnd.Before(abandonAt) {
 		abandonAt = silenceEnd
 	}

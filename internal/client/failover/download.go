@@ -44,12 +44,16 @@ func (download *Download) computeTransferTime(sourceHospital string) time.Durati
 func (download *Download) RecordFetching(now time.Time, attempt *Attempt) {
 	if attempt.IsAtOwnGateway() && now.Before(download.waitEnd) {
 		attempt.extendDeadline(now, DownloadTimeout)
+		attempt.fetchingUntil = now.Add(2 * attempt.operation.machine.config.SilenceTimeout)
 	}
 }
 
 // RecordBodyStart reports that the gateway of attempt has begun to send the model.
 func (download *Download) RecordBodyStart(now time.Time, attempt *Attempt) {
-	attempt.extendDeadline(now, DownloadTimeout+download.computeTransferTime(attempt.Gateway.Hospital))
+	if !attempt.hasBodyStarted {
+		attempt.extendDeadline(now, DownloadTimeout+download.computeTransferTime(attempt.Gateway.Hospital))
+	}
+	attempt.hasBodyStarted = true
 }
 
 func (attempt *Attempt) extendDeadline(now time.Time, timeout time.Duration) {

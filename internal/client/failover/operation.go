@@ -29,6 +29,8 @@ type Request struct {
 	IsSmallRead bool
 	// Position is uniform over the workstations of a hospital, and selects among those validators.
 	Position uint16
+	// IsDownload makes the operation try an own gateway that is not ready, which may have the model or be fetching it.
+	IsDownload bool
 	// hospitals gives the link rates by which an upload prefers one remote gateway to another.
 	hospitals []membership.Hospital
 }

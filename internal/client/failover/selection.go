@@ -242,7 +242,7 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 		return
 	}
 	// A gateway with a slow link or a hung disk is not ready so that its standby serves, but it may still earn credit.
-	isFallback := verdict == VerdictIsolated && probed.isLocal && operation.isInOutage
+	isFallback := verdict == VerdictIsolated && probed.isLocal && (operation.isInOutage || operation.request.IsDownload)
 	if verdict == VerdictIsolated && !probed.isLocal {
 		operation.isSplitConfirmed = true
 	}

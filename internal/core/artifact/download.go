@@ -9,8 +9,6 @@ import (
 	"sync"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model/rice"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -162,7 +160,7 @@ func (download *download) listItems(plan *Plan, windowSize int) (items []transfe
 func (download *download) newItem(number, pieceBytes int, sources []identity.PublicKey) transfer.Item {
 	request := download.request
 	request.Number = number
-	sizeBytes := rice.GetMaxSize(pieceBytes/field.ElementSize) + answerHeaderBytes
+	sizeBytes := GetMaxPieceSize(pieceBytes) + answerHeaderBytes
 	item := transfer.Item{
 		ID: request, Request: wire.NewMessage(wire.KindArtifactRequest, request).WithMaxAnswerBytes(sizeBytes),
 		SizeBytes: sizeBytes, NeededCount: 1, Sources: sources,

@@ -29,7 +29,9 @@ type Holder interface {
 	Has(digest wire.Digest) bool
 	IsWriting(digest wire.Digest) bool
 	Read(digest wire.Digest, use func(data []byte))
+	ReadCopy(digest wire.Digest, use func(data []byte))
 	Write(digest wire.Digest, data []byte, done func())
+	WriteAggregate(digest wire.Digest, data []byte, done func())
 }
 
 // Config holds the dependencies of a Downloader.
@@ -284,7 +286,7 @@ func (downloader *Downloader) checkOnlyPiece(download *download, from identity.P
 		return checkDigest(len(content), wire.HashBytes(content), request.Digest)
 	}, func() {
 		downloader.lastSource = from
-		downloader.storeArtifact(request.Digest, content)
+		downloader.storeArtifact(request.Digest, content, request.IsPacked)
 	})
 }
 
@@ -317,7 +319,7 @@ func (downloader *Downloader) hashPieces(download *download) {
 			downloader.RequestUpdate(0)
 			err := checkDigest(end, wire.Digest(assembly.hasher.Sum(nil)), download.request.Digest)
 			if err == nil {
-				downloader.storeArtifact(download.request.Digest, assembly.getContent())
+				downloader.storeArtifact(download.request.Digest, assembly.getContent(), download.request.IsPacked)
 				return
 			}
 			for _, key := range downloader.plan.Sources {
@@ -330,9 +332,14 @@ func (downloader *Downloader) hashPieces(download *download) {
 	})
 }
 
-func (downloader *Downloader) storeArtifact(digest wire.Digest, content []byte) {
-	if holder := downloader.Holder; !holder.Has(digest) && !holder.IsWriting(digest) {
-		holder.Write(digest, content, func() { downloader.RequestUpdate(0) })
+func (downloader *Downloader) storeArtifact(digest wire.Digest, content []byte, isAggregate bool) {
+	holder := downloader.Holder
+	write := holder.Write
+	if isAggregate {
+		write = holder.WriteAggregate
+	}
+	if !holder.Has(digest) && !holder.IsWriting(digest) {
+		write(digest, content, func() { downloader.RequestUpdate(0) })
 	}
 }
 

@@ -64,6 +64,9 @@ func EncodePiece(content []byte, isPacked bool) []byte {
 	return content
 }
 
+// GetMaxPieceSize bounds the length of the result of EncodePiece for sizeBytes of content.
+func GetMaxPieceSize(sizeBytes int) int { return rice.GetMaxSize(sizeBytes/field.ElementSize + 1) }
+
 // DecodePiece fills content, which is 4-byte aligned, from a result of EncodePiece of any source.
 func DecodePiece(content, piece []byte, isPacked bool) error {
 	if isPacked && len(content)%field.ElementSize == 0 {

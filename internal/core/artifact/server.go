@@ -20,6 +20,7 @@ type Server struct {
 }
 
 type servedIndex struct {
+	file      *storedFile
 	sizeBytes int
 	// hashes is nil while the index is being built, and waiting then holds those who need it.
 	hashes  []byte
@@ -68,17 +69,13 @@ func (server *Server) buildAnswer(request Request, send func(sizeBytes int, body
 	default:
 		cache.host.Go(func() func() {
 			number := max(request.Number, 0)
-			start, end := getPieceRange(index.sizeBytes, number)
-			content := allocateAligned(end - start)
-			cache.store.ReadBlobRange(GetBlobName(request.Digest), content, start)
-			piece := EncodePiece(content, request.IsPacked)
+			piece := index.file.readPiece(index.sizeBytes, number, request.IsPacked)
 			if hash := hashPiece(piece); bytes.HasPrefix(index.hashes[number*len(hash):], hash[:]) {
 				return func() { send(index.sizeBytes, piece) }
 			}
 			return func() {
 				// The next index verifies the blob's checksum, and so makes the validator replace a damaged one.
 				delete(server.indexes, key)
-				delete(cache.copies, request.Digest)
 				send(0, nil)
 			}
 		})
@@ -90,31 +87,35 @@ func (server *Server) buildIndex(key Request) *servedIndex {
 	maps.DeleteFunc(server.indexes, func(other Request, _ *servedIndex) bool { return !cache.Has(other.Digest) })
 	index := &servedIndex{}
 	server.indexes[key] = index
-	cache.Read(key.Digest, func(data []byte) {
-		cache.host.Go(func() func() {
-			hashes := hashPieces(data, key.IsPacked)
-			return func() {
-				index.sizeBytes = len(data)
-				index.hashes = hashes
-				if len(data) == 0 {
-					delete(server.indexes, key)
-				}
-				for _, resume := range index.waiting {
-					resume()
-				}
-				index.waiting = nil
+	cache.host.Go(func() func() {
+		file := loadFile(cache.store, key.Digest)
+		var sizeBytes int
+		var hashes []byte
+		if file != nil {
+			sizeBytes = file.getSize()
+			hashes = file.hashPieces(sizeBytes, key.IsPacked)
+			file.verified = nil
+		}
+		return func() {
+			waiting := index.waiting
+			*index = servedIndex{file: file, sizeBytes: sizeBytes, hashes: hashes}
+			if file == nil {
+				delete(server.indexes, key)
+				cache.forgetArtifact(key.Digest)
 			}
-		})
+			for _, resume := range waiting {
+				resume()
+			}
+		}
 	})
 	return index
 }
 
-func hashPieces(data []byte, isPacked bool) []byte {
-	hashes := make([]byte, countPieces(len(data))*len(wire.Digest{}))
-	parallel.ForEach(countPieces(len(data)), func(number int) {
-		start, end := getPieceRange(len(data), number)
-		hash := hashPiece(EncodePiece(data[start:end], isPacked))
-		copy(hashes[number*len(hash):], hash[:])
+func (file *storedFile) hashPieces(sizeBytes int, isPacked bool) []byte {
+	hashes := make([]byte, countPieces(sizeBytes)*digestBytes)
+	parallel.ForEach(countPieces(sizeBytes), func(number int) {
+		hash := hashPiece(file.readPiece(sizeBytes, number, isPacked))
+		copy(hashes[number*digestBytes:], hash[:])
 	})
 	return hashes
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/model/rice"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -84,8 +83,7 @@ func (downloader *Downloader) findRoute(index int, needsModel, needsState bool) 
 	if derived.firstStep == nil {
 		derived.firstStep = step
 	}
-	aggregateBytes := rice.EstimateSize(plan.Manifest.GetUpdateLength(step.Encoding.Metrics), step.Test.Norm)
-	derived = derived.concat(downloader.routeDownload(step.Aggregate, aggregateBytes))
+	derived = derived.concat(downloader.routeDownload(step.Aggregate, step.EstimateAggregateSize(plan.Manifest)))
 	if derived.sizeBytes < direct.sizeBytes {
 		return derived
 	}
@@ -151,7 +149,11 @@ func (downloader *Downloader) advanceStep(step *protocol.ModelStep) {
 			continue
 		}
 		current.inputs[digest] = nil
-		downloader.Holder.Read(digest, func(data []byte) {
+		read := downloader.Holder.ReadCopy
+		if digest == step.Aggregate {
+			read = downloader.Holder.Read
+		}
+		read(digest, func(data []byte) {
 			current.inputs[digest] = data
 			if data == nil {
 				delete(current.inputs, digest)
@@ -180,9 +182,9 @@ func (downloader *Downloader) applyStep(current *application) {
 				downloader.Logger.Warn("the model is downloaded whole instead of computed", "cause", err)
 				return
 			}
-			downloader.storeArtifact(step.Model, next.Model)
+			downloader.storeArtifact(step.Model, next.Model, false)
 			if next.OptimizerState != nil {
-				downloader.storeArtifact(step.State, next.OptimizerState)
+				downloader.storeArtifact(step.State, next.OptimizerState, false)
 			}
 		}
 	})

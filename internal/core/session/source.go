@@ -60,4 +60,6 @@ type ValidatorSource interface {
 // ArtifactReader calls use with the artifact that has digest, or with nil if the disk has lost it.
 type ArtifactReader interface {
 	Read(digest wire.Digest, use func(data []byte))
+	// ReadRange is artifact.Cache.ReadRange.
+	ReadRange(digest wire.Digest, start, end int, use func(data []byte))
 }

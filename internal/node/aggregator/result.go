@@ -83,7 +83,7 @@ func (aggregator *Aggregator) publish() {
 				unsyncedCount++
 				aggregator.Artifacts.Write(result.OptimizerState, next.OptimizerState, countSync)
 			}
-			aggregator.Artifacts.Write(result.Aggregate, field.AsBytes(aggregate), countSync)
+			aggregator.Artifacts.WriteAggregate(result.Aggregate, field.AsBytes(aggregate), countSync)
 			aggregator.Artifacts.Write(result.Model, next.Model, countSync)
 		}
 	})

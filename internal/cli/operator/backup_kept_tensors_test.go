@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tavora.example/fedledger/internal/core/artifact"
+	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/validator/integrity"
+)
+
+// inlineHost runs work at once.
+type inlineHost struct{ host.Host }
+
+func (inlineHost) Go(work func() func()) { work()() }
+
+// replaceWithAdapterModel stores a model with baseBytes of kept tensors under the digest of the current one.
+func replaceWithAdapterModel(t *testing.T, directory string, disk *store.Disk, baseBytes int) {
+	source, err := loadBackupSource(directory, BackupOptions{})
+	requireNoError(t, err)
+	state, err := integrity.ReplayBlocks(disk, &source.genesis.Membership.Manifest)
+	requireNoError(t, err)
+	file, err := safetensors.Encode(&safetensors.File{Tensors: []safetensors.Tensor{
+		{Name: "adapter", DType: safetensors.F32, Data: make([]byte, 4)},
+		{Name: "base", DType: "I8", Shape: []int{baseBytes}, Data: bytes.Repeat([]byte{7}, baseBytes)},
+	}})
+	requireNoError(t, err)
+	disk.DeleteBlob(artifact.GetBlobName(state.StudyState.Model))
+	cache := artifact.NewCache(inlineHost{}, disk)
+	cache.Manifest, err = model.InferManifest(file, model.InferOptions{})
+	requireNoError(t, err)
+	file, err = cache.Manifest.Canonicalize(file)
+	requireNoError(t, err)
+	cache.Write(state.StudyState.Model, file, func() {})
+}
+
+func TestIncrementalBackupsShareTheKeptTensors(t *testing.T) {
+	const baseBytes = 4 << 20
+	directory, disk := createValidator(t)
+	replaceWithAdapterModel(t, directory, disk, baseBytes)
+	requireNoError(t, disk.Close())
+	backupDirectory := t.TempDir()
+	options := BackupOptions{Keyring: createKeyring(t)}
+	var saved BackupContents
+	for range 2 {
+		var err error
+		saved, err = WriteIncrementalBackup(t.Context(), directory, backupDirectory, 2, options)
+		requireNoError(t, err)
+		if sizeBytes := len(readFile(t, saved.Path)); sizeBytes >= baseBytes {
+			t.Errorf("an archive has %d bytes, expected less than the %d kept ones", sizeBytes, baseBytes)
+		}
+	}
+	copies := listPaths(backupDirectory, "segments", "kept-*")
+	if len(copies) != 1 {
+		t.Fatalf("the backups share the copies %q, expected 1", copies)
+	}
+	full, err := WriteBackup(t.Context(), directory, filepath.Join(t.TempDir(), "full.age"), options)
+	requireNoError(t, err)
+	for _, path := range []string{saved.Path, full.Path} {
+		restored := t.TempDir()
+		_, backupError := VerifyBackup(t.Context(), path, false)
+		requireNoError(t, errors.Join(backupError, restoreBackup(path, restored)))
+		_, err = VerifyData(t.Context(), restored, false)
+		requireNoError(t, err)
+	}
+
+	flipLastBit(t, copies[0])
+	_, err = VerifyBackup(t.Context(), saved.Path, false)
+	requireError(t, err, "retained models or aggregates are missing")
+	if contents, err := RestoreBackup(saved.Path, t.TempDir(), false); err != nil || contents.MissingArtifactCount != 1 {
+		t.Errorf("a restore lacks %d artifacts with error %v, expected 1", contents.MissingArtifactCount, err)
+	}
+
+	requireNoError(t, os.Remove(listPaths(directory, "data", "blobs", "kept-*")[0]))
+	options.AllowsMissingArtifacts = true
+	if contents, err := WriteIncrementalBackup(t.Context(), directory, backupDirectory, 2, options); err != nil ||
+		contents.MissingArtifactCount != 1 {
+		t.Errorf("a backup lacks %d artifacts with error %v, expected 1", contents.MissingArtifactCount, err)
+	}
+}
