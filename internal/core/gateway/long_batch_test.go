@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -18,7 +19,7 @@ func TestSealingOfABatchThatOutlastsTheGracePeriod(t *testing.T) {
 		"pauses in a burst": {append(listTimes(38, 0, 0), 4*second, 8*second), []int{40}, 9 * second},
 		"dropouts":          {listTimes(38, 0, 0), []int{38}, 6 * second},
 		"steady arrivals":   {listTimes(12, 3*second/2, 3*second), []int{7, 5}, 23 * second},
-		"before the cutoff": {append(listTimes(36, 25*second, 0), 43*second), []int{37}, 21 * second},
+		"before the cutoff": {listTimes(12, 10*second, 3*second), []int{12}, 36 * second},
 		"after the cutoff":  {listTimes(2, 47*second, 4*second), []int{2}, 12 * second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -29,6 +30,35 @@ func TestSealingOfABatchThatOutlastsTheGracePeriod(t *testing.T) {
 			}
 			requireBatchSizes(t, cluster, test.expectedSizes...)
 		})
+	}
+}
+
+func TestPauseOfALongBatchFollowsTheTimeOfTheRequests(t *testing.T) {
+	const second = time.Second
+	for arrival, expected := range map[time.Duration]time.Duration{0: 5 * second, 20 * second: 10 * second} {
+		cluster := startHospital(t, usePhaseLength(8*time.Minute))
+		cluster.Validators[0].LinkRates.Send = computeRate(160 * second)
+		if actual := runArrivals(cluster, listTimes(38, arrival, 0)); actual.Truncate(second) != expected {
+			t.Errorf("after requests at %v the receipts took %v, expected %v", arrival, actual, expected)
+		}
+	}
+}
+
+func TestCutoffFollowsTheSlowValidatorThatAQuorumNeedsAfterAFailure(t *testing.T) {
+	const batchTime = 8 * time.Second
+	cluster := startHospital(t)
+	cluster.Validators[3].LinkRates.Receive = computeRate(batchTime)
+	getLead := func() time.Duration {
+		cluster.RunFor(2 * peers.ContactTimeout)
+		request := protocol.Request{Operation: protocol.GetOpening}
+		return cluster.Validators[0].Call(cluster.Workstations[0].Key, request).CutoffLead.Round(time.Second)
+	}
+	if actual := getLead(); actual != 0 {
+		t.Errorf("with all validators CutoffLead is %v, expected 0s", actual)
+	}
+	cluster.Validators[2].Stop()
+	if actual := getLead(); actual != batchTime {
+		t.Errorf("without a fast validator CutoffLead is %v, expected %v", actual, batchTime)
 	}
 }
 

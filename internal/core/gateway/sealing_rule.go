@@ -52,7 +52,7 @@ type sealingRule struct {
 	sendTime, batchTime time.Duration
 	// graceEnd is the end of the grace period.
 	graceEnd time.Time
-	// cutoff is zero unless batchTime exceeds the grace period. Such a batch waits longPause after the last request.
+	// cutoff is zero unless batchTime exceeds the grace period. Such a batch waits up to longPause for a request.
 	cutoff        time.Time
 	longPause     time.Duration
 	freeSlotCount int
@@ -94,13 +94,14 @@ func (rule sealingRule) computeSealTime(waiting backlog) (sealTime time.Time, is
 // again, so the first waits for the uploads in progress, and longer for further ones.
 func (rule sealingRule) computeLongBatchSealTime(waiting backlog) time.Time {
 	sealTime := waiting.oldestReadyAt.Add(max(rule.interval, rule.batchTime))
-	if waiting.arrivingCount == 0 {
-		pause := max(rule.computePause(waiting), rule.longPause)
-		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(pause))
-	}
-	// A batch that is still in transit at the cutoff would delay the one that takes all punctual updates.
+	// A batch that is still in transit at the cutoff would delay the one that takes the further updates.
 	if waiting.oldestReadyAt.Before(rule.cutoff) && sealTime.Add(rule.batchTime).After(rule.cutoff) {
-		return rule.cutoff
+		sealTime = rule.cutoff
+	}
+	if waiting.arrivingCount == 0 {
+		// After a burst at the start of the phase, the missing workstations have probably dropped out.
+		pause := min(rule.longPause, max(minSealInterval, waiting.lastRequestAt.Sub(rule.origin)/2))
+		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(max(rule.computePause(waiting), pause)))
 	}
 	return getEarlier(sealTime, rule.getLatestSealTime(waiting.oldestReadyAt))
 }

@@ -49,12 +49,18 @@ func (table *Table) GetReceiveRate(validator identity.PublicKey) host.Rate {
 	return math.MaxInt64
 }
 
-// GetQuorumReceiveRate returns the rate that the downlinks of a quorum reach.
+// GetQuorumReceiveRate returns the rate that the downlinks of a quorum reach, a reachable one if possible.
 // f validators cannot move the result out of the range of the honest ones.
 func (table *Table) GetQuorumReceiveRate(committee *identity.Committee) host.Rate {
-	var rates []host.Rate
+	var rates, reachableRates []host.Rate
 	for _, key := range committee.Keys {
 		rates = append(rates, table.GetReceiveRate(key))
+		if table.IsReachable(key) {
+			reachableRates = append(reachableRates, table.GetReceiveRate(key))
+		}
+	}
+	if len(reachableRates) >= committee.GetQuorum() {
+		rates = reachableRates
 	}
 	slices.Sort(rates)
 	return rates[len(rates)-committee.GetQuorum()]
