@@ -100,9 +100,10 @@ type Aggregator struct {
 	model          inputArtifact
 	optimizerState inputArtifact
 	isPublishing   bool
-	// vote is set from the sync of its artifacts until its submission.
-	vote        *protocol.Result
-	isAbandoned bool
+	// vote is set until its submission, which waits for the hashes and syncs of unsyncedCount artifacts.
+	unsyncedCount int
+	vote          *protocol.Result
+	isAbandoned   bool
 }
 
 // New returns the aggregator of config.State.

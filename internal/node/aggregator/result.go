@@ -13,39 +13,28 @@ import (
 
 // updateResult stores the artifacts once all stripes are known, and then votes for them.
 func (aggregator *Aggregator) updateResult(hasStripes bool) {
-	// The shard sums take memory too, so the model is read only once the quota is decoded.
-	if !aggregator.isPublishing && (hasStripes || !aggregator.isDecoding(blockQuota)) {
-		hasInputs := aggregator.loadInputs()
-		if hasInputs && hasStripes {
-			aggregator.publish()
-		}
+	if !aggregator.isPublishing && aggregator.loadInputs() && hasStripes {
+		aggregator.publish()
 	}
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil
 	// The ledger records the release of the shares before the result that they open.
 	isReleaseOrdered := aggregator.State.CountRecoveryMessages() >= aggregator.State.Committee.GetThreshold()
-	if aggregator.vote != nil && hasSeed && isReleaseOrdered {
+	if aggregator.vote != nil && aggregator.unsyncedCount == 0 && hasSeed && isReleaseOrdered {
 		aggregator.vote.Seed = aggregator.seed
 		aggregator.submit(protocol.PayloadResult, aggregator.vote)
 		aggregator.vote = nil
 	}
 }
 
-// publish computes the aggregate, the next model and its optimizer state, and syncs them.
+// publish assembles the aggregate. Storing it then overlaps the computation of the next model.
 func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
 	stripes, contents := aggregator.stripes, slices.Clone(aggregator.StripeServer.contents)
 	packing := aggregator.getPacking()
-	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
-	aggregator.model = inputArtifact{}
-	aggregator.optimizerState = inputArtifact{}
-	optimizer := aggregator.State.Study.Settings.GetOptimizer()
-	manifest := &aggregator.State.Study.Manifest
-	encoding := aggregator.State.GetEncoding()
-	closure := aggregator.closure
-	var result protocol.Result
+	length := aggregator.State.Study.Manifest.GetUpdateLength(aggregator.State.GetEncoding().Metrics)
 	aggregator.runWork(func() func() {
-		aggregate := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
+		aggregate := make([]int32, length)
 		errs := make([]error, len(stripes))
 		parallel.ForEach(len(stripes), func(index int) {
 			errs[index] = stripes[index].decodeContent(aggregate, contents[index], packing)
@@ -54,37 +43,53 @@ func (aggregator *Aggregator) publish() {
 			// f+1 validators have announced that content, so more than f are Byzantine.
 			return func() { aggregator.Logger.Error("cannot unmask the round", "error", err) }
 		}
-		result.MetricSums = model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
-		var next model.TrainingState
-		parallel.ForEach(2, func(index int) {
-			if index == 0 {
-				result.Aggregate = wire.HashBytes(field.AsBytes(aggregate))
-				return
-			}
-			test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
-			result.AggregateNorm = test.Norm
-			next, result.IsModelApplied = manifest.ApplyOptimizer(optimizer, current, aggregate, encoding,
-				closure.Weight, test)
-			result.Model = wire.HashBytes(next.Model)
-			if result.IsModelApplied && next.OptimizerState != nil {
-				result.OptimizerState = wire.HashBytes(next.OptimizerState)
-			}
-		})
 		return func() {
 			aggregator.Statistics.UnmaskedAt = aggregator.GetWallTime()
-			endJob, unsyncedCount := aggregator.beginJob(), 2
-			countSync := func() {
-				if unsyncedCount--; unsyncedCount == 0 {
-					aggregator.vote = &result
-					endJob()
-				}
+			result := &protocol.Result{}
+			aggregator.storeArtifact(&result.Aggregate, field.AsBytes(aggregate), aggregator.Artifacts.WriteAggregate)
+			aggregator.applyAggregate(aggregate, result)
+		}
+	})
+}
+
+// applyAggregate overwrites the inputs with the next model and optimizer state, stores those, and completes result.
+func (aggregator *Aggregator) applyAggregate(aggregate []int32, result *protocol.Result) {
+	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
+	aggregator.model = inputArtifact{}
+	aggregator.optimizerState = inputArtifact{}
+	optimizer := aggregator.State.Study.Settings.GetOptimizer()
+	manifest := &aggregator.State.Study.Manifest
+	encoding := aggregator.State.GetEncoding()
+	closure := aggregator.closure
+	aggregator.runWork(func() func() {
+		metricSums := model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
+		test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
+		next, isApplied := manifest.ApplyOptimizerInPlace(optimizer, current, aggregate, encoding, closure.Weight, test)
+		return func() {
+			result.MetricSums = metricSums
+			result.AggregateNorm = test.Norm
+			result.IsModelApplied = isApplied
+			aggregator.storeArtifact(&result.Model, next.Model, aggregator.Artifacts.Write)
+			if isApplied && next.OptimizerState != nil {
+				aggregator.storeArtifact(&result.OptimizerState, next.OptimizerState, aggregator.Artifacts.Write)
 			}
-			if result.OptimizerState != (wire.Digest{}) {
-				unsyncedCount++
-				aggregator.Artifacts.Write(result.OptimizerState, next.OptimizerState, countSync)
-			}
-			aggregator.Artifacts.WriteAggregate(result.Aggregate, field.AsBytes(aggregate), countSync)
-			aggregator.Artifacts.Write(result.Model, next.Model, countSync)
+			aggregator.vote = result
+		}
+	})
+}
+
+// storeArtifact sets digest to that of data, and syncs data with write.
+func (aggregator *Aggregator) storeArtifact(digest *wire.Digest, data []byte, write func(wire.Digest, []byte, func())) {
+	aggregator.unsyncedCount++
+	aggregator.runWork(func() func() {
+		computed := wire.HashBytes(data)
+		return func() {
+			*digest = computed
+			endJob := aggregator.beginJob()
+			write(computed, data, func() {
+				aggregator.unsyncedCount--
+				endJob()
+			})
 		}
 	})
 }
@@ -110,7 +115,7 @@ func (aggregator *Aggregator) loadInput(input *inputArtifact, digest wire.Digest
 	if input.data == nil && !input.isLoading && aggregator.Artifacts.Has(digest) {
 		input.isLoading = true
 		endJob := aggregator.beginJob()
-		aggregator.Artifacts.Read(digest, func(data []byte) {
+		aggregator.Artifacts.ReadCopy(digest, func(data []byte) {
 			*input = inputArtifact{data: data}
 			endJob()
 		})
