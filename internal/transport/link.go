@@ -68,6 +68,9 @@ func (link *link) run(ctx context.Context) {
 		case err != nil:
 			link.queue.expire(time.Now().Add(-factor.Scale(maxUnreachableAge)))
 			link.reportReachability(err)
+			if link.sender != nil && !link.sender.isHealthy() {
+				link.sender.suspend()
+			}
 		case link.sender != nil && link.sender.isHealthy():
 			_ = connection.Close()
 		default:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -105,6 +106,29 @@ func TestShortPartitionLosesNoMessage(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The old connection survives the partition, and then delivers all that was written to it.
+func TestLongPartitionEndsWithoutABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 120
+		first, second, link := startTestPair(t, time.Millisecond)
+		link.target.Store(new(memorynet.NewAddress()))
+		link.nextDelay.Store(int64(messageCount * time.Second))
+		first.Send(second.key, wire.Message{Kind: wire.KindShardRequest, Header: makeRandomBytes(8 << 10)})
+		for index := range messageCount {
+			first.Send(second.key, wire.NewMessage(wire.KindShardRequest, index))
+			time.Sleep(time.Second)
+		}
+		deliveredCount := 1
+		last := wire.NewMessage(wire.KindShardRequest, messageCount-1)
+		for !bytes.Equal(second.receiveMessage(t).Header, last.Header) {
+			deliveredCount++
+		}
+		if maxCount := int(2 * maxUnreachableAge / time.Second); deliveredCount > maxCount {
+			t.Errorf("%d of %d messages arrive at once, expected at most %d", deliveredCount, messageCount, maxCount)
+		}
+	})
 }
 
 func TestRestartedPeerGetsQueuedMessages(t *testing.T) {

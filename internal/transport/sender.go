@@ -32,6 +32,8 @@ type sender struct {
 	chunks  chan pacing.Chunk
 	// expectedGrantCount is how many more heartbeats the grants of the offered messages may take.
 	expectedGrantCount atomic.Int64
+	// isSuspended is set from suspend until the next heartbeat.
+	isSuspended atomic.Bool
 
 	mutex                    sync.Mutex
 	sentCount, receivedCount uint64
@@ -80,6 +82,14 @@ func (sender *sender) isHealthy() bool {
 	return !sender.hasEnded() && (!isHeartbeatOwed || time.Since(sender.lastProgressAt) < sender.getSilenceTimeout())
 }
 
+// suspend keeps further messages in the queue, where they expire, while the peer owes a heartbeat. The kernel would
+// keep those of a whole partition, and deliver them at its end, when every peer must handle the others' too.
+func (sender *sender) suspend() {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	sender.isSuspended.Store(sender.receivedCount < sender.sentCount)
+}
+
 // getSilenceTimeout includes the time that a new connection would take to repeat the progress of the current message.
 // Otherwise, retransmission timeouts on a congested link would keep restarting its longest transfers.
 func (sender *sender) getSilenceTimeout() time.Duration {
@@ -90,7 +100,11 @@ func (sender *sender) writeMessages(connection io.Writer) (err error) {
 	queue := sender.link.queue
 	writer := NewFrameWriter(connection)
 	for sequence := uint64(1); err == nil; {
-		message, isFound := queue.take(sequence)
+		var message wire.Message
+		var isFound bool
+		if !sender.isSuspended.Load() {
+			message, isFound = queue.take(sequence)
+		}
 		isBegun := isFound
 		switch {
 		case !isFound:
@@ -159,6 +173,10 @@ func (sender *sender) handleReply(frame Frame) error {
 func (sender *sender) recordHeartbeat(receivedCount uint64) {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
+	if sender.isSuspended.Load() {
+		sender.isSuspended.Store(false)
+		sender.link.queue.nonEmpty.notify()
+	}
 	sender.lastProgressAt = time.Now()
 	if receivedCount > sender.receivedCount {
 		sender.messageStartedAt = sender.lastProgressAt
