@@ -30,6 +30,8 @@ type attempt struct {
 	// driver and state are nil for a single call outside an operation. The pool's mutex guards state.
 	driver *operationDriver
 	state  *failover.Attempt
+	// wasLate is set by a late heartbeat, under the same mutex.
+	wasLate bool
 }
 
 // exchange talks to one validator. Its error is an *OutcomeError if final, a *protocol.Refusal if that is the
@@ -54,6 +56,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 		}
 	}
 	ctx = transport.WithLateHeartbeatHandler(ctx, attempt.reportSilence)
+	ctx = client.pool.extendSilenceTimeout(ctx, attempt.target)
 	if attempt.connection == nil {
 		opened, err := client.pool.dial(ctx, attempt.target)
 		if errors.Is(err, transport.ErrKeyRejected) {
@@ -76,6 +79,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 func (attempt *attempt) reportSilence(isLate, isUnready bool) {
 	attempt.client.pool.reportEvent(func(now time.Time) {
 		if isLate {
+			attempt.wasLate = true
 			attempt.state.RecordLateHeartbeat(now)
 		} else {
 			attempt.state.RecordSilence(now, isUnready)
@@ -104,6 +108,11 @@ func (attempt *attempt) reportEnd(ctx context.Context, err error) (isFinal bool)
 		attempt.client.recordEpochConfirmation()
 	}
 	pool.reportEvent(func(now time.Time) {
+		if errors.Is(err, transport.ErrSilent) {
+			pool.silenceCounts[attempt.target]++
+		} else if isVerified && !attempt.wasLate {
+			delete(pool.silenceCounts, attempt.target)
+		}
 		if isVerified {
 			attempt.state.Finish(now, failover.VerdictSucceeded)
 			pool.releaseConnection(attempt.target, attempt.connection, attempt.callFailure)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transport"
 )
 
 // beOverloaded answers a probe just before the silence timeout, and misses the heartbeats of all other requests.
@@ -84,6 +85,30 @@ func TestOwnGatewayThatIsNotReadyGetsFewHandshakes(t *testing.T) {
 		if err == nil || probeCount < 10 || cluster.dialCount > 7 {
 			t.Errorf("error is %v after %d probes and %d dials, expected a timeout, at least 10 and at most 7",
 				err, probeCount, cluster.dialCount)
+		}
+	})
+}
+
+func TestUploadSucceedsWhenEveryAnswerTakesLongerThanTheSilenceTimeout(t *testing.T) {
+	runSimulated(t, "all gateways", func(t *testing.T) {
+		const answerTime = 3 * silenceTimeout / 2
+		cluster := newCluster(t, 60, 1)
+		update := cluster.prepareUpdate()
+		cluster.setBehavior(func(
+			ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+		) (*protocol.Response, error) {
+			if transport.GetSilenceTimeout(ctx, silenceTimeout) < answerTime {
+				return beSilent(ctx, request, serve)
+			}
+			return stateLongTime(answerAfter(answerTime))(ctx, request, serve)
+		}, cluster.listOrder()...)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := update.Submit(ctx)
+		time.Sleep(answerTime) // The pending probes end.
+		// The own gateway gets two connections, and one search probes n−q+1 validators.
+		if maxCount := 2 + 21; err != nil || cluster.dialCount > maxCount {
+			t.Errorf("error is %v after %d dials, expected a receipt after at most %d", err, cluster.dialCount, maxCount)
 		}
 	})
 }

@@ -42,6 +42,8 @@ type pool struct {
 	idleConnections map[validator]connection
 	// failures has the error of the latest exchange with each validator, or nil.
 	failures map[validator]error
+	// silenceCounts has the attempts at each validator that have ended in silence since the last punctual one.
+	silenceCounts map[validator]int
 }
 
 func newPool(client *Client, dial dialFunc, silenceTimeout time.Duration) *pool {
@@ -54,6 +56,7 @@ func newPool(client *Client, dial dialFunc, silenceTimeout time.Duration) *pool 
 		hospital: client.hospital,
 		dial:     dial, silenceTimeout: silenceTimeout, ctx: ctx, cancel: cancel, machine: machine,
 		changed: make(chan struct{}), idleConnections: map[validator]connection{}, failures: map[validator]error{},
+		silenceCounts: map[validator]int{},
 	}
 }
 
@@ -115,6 +118,15 @@ func (pool *pool) releaseConnection(target validator, released connection, failu
 		previous.Close()
 	}
 	pool.idleConnections[target] = released
+}
+
+// extendSilenceTimeout doubles the timeout of the connection to target for each of its recent silences. An overloaded
+// gateway then keeps the request, and is spared another handshake. The failover does not wait for that timeout.
+func (pool *pool) extendSilenceTimeout(ctx context.Context, target validator) context.Context {
+	const maxDoublingCount = 3
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return transport.WithSilenceTimeout(ctx, pool.silenceTimeout<<min(pool.silenceCounts[target], maxDoublingCount))
 }
 
 func (pool *pool) getFailure(target validator) error {

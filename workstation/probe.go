@@ -60,6 +60,12 @@ func (probe *probe) fetchStatus(ctx context.Context) error {
 		probe.connection.Close()
 		probe.connection = nil
 	}
+	// A validator that accepts the connection is alive, and a second handshake would not be answered sooner. The probes
+	// of an own gateway are still repeated, because the workstation may have no other.
+	ctx = probe.client.pool.extendSilenceTimeout(ctx, probe.target)
+	if probe.target.Hospital != probe.client.hospital {
+		ctx = transport.WithSilenceTimeout(ctx, failover.MinStallTimeout)
+	}
 	opened, err := probe.client.pool.dial(ctx, probe.target)
 	if err != nil {
 		return err

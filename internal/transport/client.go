@@ -22,6 +22,9 @@ const (
 	DefaultSilenceTimeout = 3 * time.Second
 	// MaxHeartbeatDelay is the longest delay that a heartbeat may announce.
 	MaxHeartbeatDelay = 2 * time.Second
+	// StarvationAllowance extends the timeouts for a process that is starved of CPU. A client then notices its failure
+	// within 7.5 s, for which the validators still wait.
+	StarvationAllowance = 3 * time.Second
 	// MaxRequestHeaderBytes holds a check-in with ciphertexts for membership.MaxValidators validators.
 	MaxRequestHeaderBytes = 256 << 10
 	// DefaultMaxResponseBodyBytes holds the largest model, with F64 parameters.
@@ -113,7 +116,7 @@ func (client *Client) CallWithBody(
 
 	var response *protocol.Response
 	if ctx.Err() == nil {
-		client.socket.setTimeouts(client.silenceTimeout, 0)
+		client.socket.setTimeouts(GetSilenceTimeout(ctx, client.silenceTimeout), 0)
 		client.socket.suspendReadTimeout()
 		var reading sync.WaitGroup
 		reading.Go(func() {
@@ -191,7 +194,10 @@ func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*pr
 		}
 		nextDelay := min(max(heartbeat.NextDelay, protocol.HeartbeatInterval), MaxHeartbeatDelay)
 		extraDelay = nextDelay - protocol.HeartbeatInterval
-		client.socket.setTimeouts(client.silenceTimeout+extraDelay, 0)
+		if heartbeat.IsStarved {
+			extraDelay += StarvationAllowance
+		}
+		client.socket.setTimeouts(GetSilenceTimeout(ctx, client.silenceTimeout)+extraDelay, 0)
 	}
 }
 

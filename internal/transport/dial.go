@@ -99,6 +99,10 @@ func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, erro
 	defer transport.CloseIdleConnections()
 	var isAuthenticated atomic.Bool
 	trace := &httptrace.ClientTrace{
+		TLSHandshakeStart: func() {
+			timeout := GetSilenceTimeout(ctx, upgrader.silenceTimeout)
+			upgrader.socket.Load().setTimeouts(timeout, timeout)
+		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			isAuthenticated.Store(err == nil)
 			upgrader.socket.Load().suspendReadTimeout()

@@ -81,6 +81,7 @@ type testValidator struct {
 	connected  chan identity.PublicKey
 	rejections chan identity.PublicKey
 	stop       func()
+	isStarved  atomic.Bool
 }
 
 func startTestValidator(
@@ -96,7 +97,7 @@ func startTestValidator(
 	spoolDirectory := t.TempDir()
 	var err error
 	validator.Mesh, err = NewMesh(MeshConfig{
-		Key: newTestKey(number), Logger: logger,
+		Key: newTestKey(number), Logger: logger, IsStarved: validator.isStarved.Load,
 		HandleMessage: func(from identity.PublicKey, message wire.Message, release func()) {
 			validator.deliveries <- delivery{from, message, release}
 		},

@@ -19,6 +19,20 @@ func WithLateHeartbeatHandler(ctx context.Context, handle func(isLate, isUnready
 	return context.WithValue(ctx, lateHeartbeatKey{}, handle)
 }
 
+type silenceTimeoutKey struct{}
+
+// WithSilenceTimeout returns a context whose handshakes and calls wait at least timeout for a server that has accepted
+// the connection. It delays neither the handler of late heartbeats nor the failure of a connect.
+func WithSilenceTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, silenceTimeoutKey{}, timeout)
+}
+
+// GetSilenceTimeout returns configured, or the longer timeout of WithSilenceTimeout.
+func GetSilenceTimeout(ctx context.Context, configured time.Duration) time.Duration {
+	timeout, _ := ctx.Value(silenceTimeoutKey{}).(time.Duration)
+	return max(timeout, configured)
+}
+
 // startLateTimer runs the handler of ctx, if there is one, after delay unless stop is called first.
 func startLateTimer(ctx context.Context, delay time.Duration) (stop func(isAnswered bool)) {
 	handle, isSet := ctx.Value(lateHeartbeatKey{}).(func(bool, bool))

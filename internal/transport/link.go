@@ -97,6 +97,9 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 
 func (link *link) dialPath(ctx context.Context, path string) (io.ReadWriteCloser, *bufferedSocket, error) {
 	timeout := link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout) + 2*link.peer.roundTrip.get()
+	if link.isStarved() {
+		ctx = WithSilenceTimeout(ctx, roundTripProbeTimeout)
+	}
 	connection, socket, err := link.dialWithTimeout(ctx, path, timeout)
 	if errors.Is(err, ErrSilent) {
 		link.startRoundTripProbe()
@@ -137,7 +140,9 @@ func (link *link) waitUntilDialIsDue(ctx context.Context) bool {
 		}
 		select {
 		case <-backoff:
-			return true
+			if !link.awaitDelayedHeartbeat(ctx) {
+				return true
+			}
 		case <-link.redial:
 			if isNeeded {
 				return true
@@ -148,6 +153,25 @@ func (link *link) waitUntilDialIsDue(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+func (link *link) isStarved() bool {
+	return link.mesh.config.IsStarved != nil && link.mesh.config.IsStarved()
+}
+
+// awaitDelayedHeartbeat reports whether the silent connection of a starved process has recovered by itself. Replacing
+// each one would cost the process as much as a round.
+func (link *link) awaitDelayedHeartbeat(ctx context.Context) (isHealthy bool) {
+	if link.sender == nil || !link.isStarved() {
+		return false
+	}
+	select {
+	case <-time.After(StarvationAllowance):
+	case <-link.sender.ctx.Done():
+	case <-link.redial:
+	case <-ctx.Done():
+	}
+	return link.sender.isHealthy()
 }
 
 func (link *link) stopSender() {

@@ -77,7 +77,9 @@ type MeshConfig struct {
 	Logger               *slog.Logger
 	// TimeoutFactor multiplies the timeouts, redial delays and acknowledgement interval of links.
 	TimeoutFactor host.TimeoutFactor
-	Limits        pacing.Limits
+	// IsStarved, if not nil, reports that the process lacks CPU time, so that its peers only seem silent.
+	IsStarved func() bool
+	Limits    pacing.Limits
 	// IsDialOnly is for a process that its peers list without an address. It gets their messages on
 	// wire.LaneConsensus, and on other lanes only the answers to its requests.
 	IsDialOnly bool

@@ -167,8 +167,10 @@ func runNode(
 	dataDirectory := config.ResolvePath(options.Directory, settings.DataDirectory)
 	// Messages have their own spool, so that faulty members cannot use up the files for updates.
 	messageSpool := spool.New(dataDirectory, descriptors.GetShares().MessageFiles, logger, tasks)
+	starvation := &starvationMonitor{}
 	meshConfig := transport.MeshConfig{
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
+		IsStarved:    starvation.isStarved,
 		IsDialOnly:   options.IsLightGateway,
 		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(custody.MinFreeDiskBytes) },
 	}
@@ -205,6 +207,7 @@ func runNode(
 		GetChunkCount:  mesh.GetChunkCount,
 		Timeouts:       server.GetDefaultTimeouts(),
 		TimeoutFactor:  settings.TimeoutFactor,
+		IsStarved:      starvation.isStarved,
 	}
 	acceptor := transport.NewAcceptor(transport.AcceptorConfig{
 		Mesh: mesh, ServeClient: clients.ServeClient, Logger: logger, Tasks: tasks,
@@ -214,15 +217,9 @@ func runNode(
 	if options.WrapHost != nil {
 		nodeConfig.Host = options.WrapHost(loop)
 	}
+	nodeConfig.RunClock = &starvation.clock
 	if options.ReadSchedulerTimes != nil {
-		clock := &host.RunClock{}
-		nodeConfig.RunClock = clock
-		loop.runGuarded(func() {
-			loop.sampleSlowdown(options.ReadSchedulerTimes, func(slowdown float64) {
-				clock.SetSlowdown(time.Now(), slowdown)
-				clients.IsStarved.Store(slowdown > 1)
-			})
-		})
+		loop.runGuarded(func() { starvation.sampleTimes(loop, options.ReadSchedulerTimes) })
 	}
 	nodeConfig.ReadCPUTimes = readCPUTimes
 	nodeConfig.MeasureFreeDiskBytes = func() (uint64, error) {

@@ -3,15 +3,21 @@ package validator
 import (
 	"math"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"tavora.example/fedledger/internal/host"
 )
 
 const (
 	schedulerSampleInterval = 500 * time.Millisecond
 	// toleratedSlowdown is within the margins of all timeouts, so a process that is merely busy keeps the wall clock.
 	toleratedSlowdown = 2
+	// From severeSlowdown on, heartbeats may be late. The state lasts severeHoldTime, because the samples are late too.
+	severeSlowdown = 4
+	severeHoldTime = 10 * time.Second
 )
 
 // SchedulerTimes holds the time that all threads of the process have run, and have waited for a CPU.
@@ -41,8 +47,21 @@ func computeSlowdown(added SchedulerTimes, elapsed time.Duration) float64 {
 	return 1 / (1 - starvedShare) / toleratedSlowdown
 }
 
-// sampleSlowdown calls report on the loop with each slowdown that readTimes shows, until the loop stops.
-func (loop *eventLoop) sampleSlowdown(readTimes func() SchedulerTimes, report func(slowdown float64)) {
+// starvationMonitor slows the run clock, and tells the transport of a severe overload.
+type starvationMonitor struct {
+	clock host.RunClock
+	// severeAt is the time of the last slowdown of at least severeSlowdown, or nil.
+	severeAt atomic.Pointer[time.Time]
+}
+
+// isStarved is safe for concurrent use.
+func (monitor *starvationMonitor) isStarved() bool {
+	severeAt := monitor.severeAt.Load()
+	return severeAt != nil && time.Since(*severeAt) < severeHoldTime
+}
+
+// sampleTimes measures the slowdown with readTimes until loop stops.
+func (monitor *starvationMonitor) sampleTimes(loop *eventLoop, readTimes func() SchedulerTimes) {
 	previous, previousAt := readTimes(), time.Now()
 	for {
 		// The samples fall on multiples of the clock, like the node's ticks, so they share a wake-up.
@@ -54,7 +73,10 @@ func (loop *eventLoop) sampleSlowdown(readTimes func() SchedulerTimes, report fu
 		current, now := readTimes(), time.Now()
 		added := SchedulerTimes{current.Running - previous.Running, current.Waiting - previous.Waiting}
 		slowdown := computeSlowdown(added, now.Sub(previousAt))
-		loop.post(classUrgent, func() { report(slowdown) })
+		if slowdown >= severeSlowdown {
+			monitor.severeAt.Store(&now)
+		}
+		loop.post(classUrgent, func() { monitor.clock.SetSlowdown(time.Now(), slowdown) })
 		previous, previousAt = current, now
 	}
 }

@@ -106,6 +106,9 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 	timeouts, startedAt := client.server.Timeouts, time.Now()
 	timer := time.NewTimer(protocol.HeartbeatInterval)
 	defer timer.Stop()
+	if client.server.isStarved() {
+		timer.Reset(0) // A sleeping goroutine would wait for the run queue again.
+	}
 	chunkCount := client.countChunks(exchange)
 	for {
 		select {
@@ -133,11 +136,12 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			return err
 		case now := <-timer.C:
 			delay := min(client.server.TimeoutFactor.Scale(protocol.HeartbeatInterval), transport.MaxHeartbeatDelay)
-			if client.server.IsStarved.Load() || now.Sub(startedAt) >= timeouts.SlowHeartbeatAfter &&
+			isStarved := client.server.isStarved()
+			if isStarved || now.Sub(startedAt) >= timeouts.SlowHeartbeatAfter &&
 				slices.Contains(longWaitOperations, exchange.operation) {
 				delay = transport.MaxHeartbeatDelay
 			}
-			heartbeat := transport.Heartbeat{NextDelay: delay, IsUnready: client.server.isUnready()}
+			heartbeat := transport.Heartbeat{NextDelay: delay, IsUnready: client.server.isUnready(), IsStarved: isStarved}
 			previousCount := chunkCount
 			chunkCount = client.countChunks(exchange)
 			heartbeat.ReceivedCount = min(1, chunkCount-previousCount)

@@ -79,8 +79,8 @@ type Server struct {
 	// TimeoutFactor multiplies the interval between heartbeats, up to transport.MaxHeartbeatDelay.
 	TimeoutFactor host.TimeoutFactor
 	Timeouts      Timeouts
-	// IsStarved selects the longest interval between heartbeats, which then cost less and are less often late.
-	IsStarved atomic.Bool
+	// IsStarved, if not nil, reports that the process lacks CPU time. Heartbeats then come early, rarely, and say so.
+	IsStarved func() bool
 
 	// readyUntil is nil before the first ReportReadiness.
 	readyUntil atomic.Pointer[time.Time]
@@ -98,8 +98,13 @@ func (server *Server) ReportReadiness(isReady bool) {
 
 func (server *Server) isUnready() bool {
 	until := server.readyUntil.Load()
+	if until != nil && server.isStarved() {
+		return time.Now().After(until.Add(transport.StarvationAllowance))
+	}
 	return until != nil && time.Now().After(*until)
 }
+
+func (server *Server) isStarved() bool { return server.IsStarved != nil && server.IsStarved() }
 
 var errProtocol = errors.New("protocol error")
 

@@ -229,6 +229,22 @@ func TestOnlyLongWaitsGetSlowHeartbeats(t *testing.T) {
 	}
 }
 
+func TestStarvedServerAnnouncesItsDelayAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, nil)
+		fixture.server.IsStarved = func() bool { return true }
+		fixture.sendFrame(t, protocol.Request{Operation: protocol.Countersign}, 0)
+		sentAt := time.Now()
+		frame, err := transport.NewFrameReader(fixture.stream).ReadFrame(transport.FrameLimits{})
+		requireSuccess(t, err)
+		expected := transport.Heartbeat{NextDelay: transport.MaxHeartbeatDelay, IsStarved: true}
+		heartbeat, err := wire.Decode[transport.Heartbeat](frame.Header)
+		if delay := time.Since(sentAt); err != nil || *heartbeat != expected || delay > 0 {
+			t.Errorf("heartbeat = %+v, %v after %v, expected %+v at once", heartbeat, err, delay, expected)
+		}
+	})
+}
+
 func TestHeartbeatsStateReadinessUntilItsReportExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fixture := startFixture(t, nil)

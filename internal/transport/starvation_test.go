@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestStarvedGatewayIsSilentAfterItsAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		validator := startTestValidator(t, 1, func(ctx context.Context, connection *Connection) error {
+			_, _ = connection.Reader.ReadFrame(FrameLimits{MaxHeaderBytes: 100})
+			_ = connection.Writer.SendHeartbeat(Heartbeat{NextDelay: time.Hour, IsStarved: true})
+			<-ctx.Done()
+			return nil
+		})
+		client := validator.dial(t, Dialer{})
+		startedAt := time.Now()
+		_, err := client.Call(t.Context(), testRequest)
+		const expected = 7500 * time.Millisecond
+		if actual := time.Since(startedAt); !errors.Is(err, ErrSilent) || (actual-expected).Abs() > time.Second/10 {
+			t.Errorf("Call: %v after %v, expected ErrSilent after %v", err, actual, expected)
+		}
+	})
+}
+
+func TestLongerSilenceTimeoutKeepsTheConnectionAndStillReportsLateness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 2 * DefaultSilenceTimeout
+		validator := startTestValidator(t, 1, func(ctx context.Context, connection *Connection) error {
+			_, _ = connection.Reader.ReadFrame(FrameLimits{MaxHeaderBytes: 100})
+			time.Sleep(delay)
+			_ = sendResponse(connection, nil)
+			<-ctx.Done()
+			return nil
+		})
+		lateTimes := make(chan time.Time, 2)
+		ctx := WithLateHeartbeatHandler(WithSilenceTimeout(t.Context(), 2*delay), func(isLate, _ bool) {
+			if isLate {
+				lateTimes <- time.Now()
+			}
+		})
+		// The relay holds the first bytes of the handshake, and then each of the client's.
+		relay := startRelay(t, validator.address, delay)
+		client, err := Dialer{Key: clientKey}.Dial(WithSilenceTimeout(t.Context(), 4*delay), relay.address, validator.key)
+		requireSuccess(t, err)
+		client.Close()
+		client = validator.dial(t, Dialer{})
+		startedAt := time.Now()
+		_, err = client.Call(ctx, testRequest)
+		requireSuccess(t, err)
+		const expected = DefaultSilenceTimeout / LateHeartbeatDivisor
+		if actual := receiveValue(t, lateTimes).Sub(startedAt); actual != expected {
+			t.Errorf("the heartbeat is late after %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestStarvedProcessKeepsAConnectionWithALateAcknowledgement(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, link := startTestPair(t, time.Millisecond)
+			first.isStarved.Store(isStarved)
+			time.Sleep(2 * maxRedialDelay)
+			acceptCount := link.acceptCount.Load()
+			link.nextDelay.Store(int64(acknowledgementTimeout + StarvationAllowance/2))
+			first.Send(second.key, wire.Message{Kind: wire.KindShardRequest, Header: makeRandomBytes(8 << 10)})
+			time.Sleep(2 * StarvationAllowance)
+			second.receiveMessage(t)
+			if dialCount := link.acceptCount.Load() - acceptCount; dialCount == 0 != isStarved {
+				t.Errorf("isStarved=%t: %d dials, expected one only without starvation", isStarved, dialCount)
+			}
+		})
+	}
+}
