@@ -12,3 +12,25 @@ and the same copy gave a `round_s` of 118 to 291 s at load averages of 540 to 93
 The smallest set on which no two validators share a link or memory: one machine of 6 cores for each validator and its workstations,
 and 18 of 8 cores for the 89 members. A member dials every validator through its own link's emulation, so both of its directions are limited exactly.
 The runner limits a validator's downlink only for each sending machine, so the network also caps each validator's machine at its rate.
+
+The machines were virtual, at MTU 60,000, and contended: the worst lost 263 and 650 core-seconds of a run to the hypervisor.
+
+## First runs
+
+758f02da, with a copy of the scenario that has one round, the three kills in that round, and no dropouts, so that nothing waits for a deadline.
+One run each. Both passed the independent check and credited all 500 workstations.
+
+| | `update_bits=15` | Default |
+|---|---|---|
+| Check-in + ingest + close, s | 0.5 + 69.3 + 8.2 | 3.7 + 144.8 + 10.5 |
+| `model_download_s` | 37.7 | 39.9 |
+| **`cycle_s`** | **115.6** | **198.9** |
+| Last receipt at 30; 50; 100 Mbit/s, s | 69; 63; 63 | 145; 120; 129 |
+| Batches | 123 | 122 |
+| `value_bits` | 5 | 6 |
+| Validator: memory, GB; disk, GB; core-seconds | 2.2; 3.3; 81 | 4.3; 5.4; 155 |
+| Member's gateway: memory, GB | 1.7 | 2.8 |
+
+- The ingest is bound twice. A 30 Mbit/s member needs 59 and 119 s at 90% of its link, after it has masked and summed. The 300 Mbit/s validators need 66 and 132 s for all shards.
+- **The download is shorter than a real one.** The scenario's values have 5 or 6 bits, so their sum needs about 10 bits a parameter. Real aggregates need about 13, which would add about 12 s.
+- A member's 2.8 GB were its reserve of six vectors. It now reserves five.

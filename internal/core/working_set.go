@@ -13,7 +13,7 @@ const DefaultShardMemoryBytes = 256 << 20
 // estimateRoundBytes returns the memory for a round apart from the updates: the batch's sum, its shards, the aggregate
 // and the models; and each workstation's check-in and entries, of which a light gateway has only its hospital's.
 func estimateRoundBytes(context *round.Context, gateway identity.GatewayIndex) int64 {
-	const vectorCount, bytesPerWorkstation = 6, 8 << 10
+	const vectorCount, bytesPerWorkstation = 5, 8 << 10
 	workstationCount := len(context.Membership.Workstations)
 	// A validator holds a shard of the head of each member's chain. Those above 1 MiB move to the disk.
 	shardCount := len(context.Membership.Hospitals) - len(context.Committee.Keys)
