@@ -146,7 +146,7 @@ func (cluster *cluster) listUploadOrder(id int) []string {
 }
 
 // uploadSpread is that of the tests' small hospitals.
-var uploadSpread = failover.ComputeUploadSpread(1)
+var uploadSpread = failover.ComputeUploadSpread(1, 4)
 
 func (cluster *cluster) listSpreadOrder(id, spread int) []string {
 	return cluster.listOrderAt(binary.LittleEndian.Uint16(cluster.Genesis.Membership.Workstations[id].Key[:]), spread)

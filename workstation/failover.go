@@ -70,7 +70,7 @@ func (client *Client) startOperation(options operation) *operationDriver {
 		// Consecutive ranks fill the gateways evenly.
 		rank, colleagueCount := round.participation.GetHospitalRank()
 		request.Position = uint16(rank)
-		request.Spread = failover.ComputeUploadSpread(colleagueCount)
+		request.Spread = failover.ComputeUploadSpread(colleagueCount, len(client.trust.GetValidators()))
 	}
 	if round := options.checkInRound; round != nil {
 		request.SetCheckInTimes(&round.opening.Opening, round.enrollment.Hospital)

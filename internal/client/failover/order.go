@@ -98,10 +98,13 @@ const DownloadSpread = math.MaxInt
 // ComputeUploadSpread returns the Request.Spread of the uploads of a hospital with workstationCount on the roster. With
 // a wide spread, no gateway gets more than one hospital's bytes when f fail. But each gateway disperses a batch of its
 // own, which costs as much as three uploads (journal/silent-validators.md).
-func ComputeUploadSpread(workstationCount int) int {
+func ComputeUploadSpread(workstationCount, validatorCount int) int {
 	// minSpread keeps the hospital's link busy beside one slow path.
 	const minSpread, maxSpread, uploadsPerGateway = 2, 8, 5
-	return min(max(minSpread, (workstationCount+uploadsPerGateway-1)/uploadsPerGateway), maxSpread)
+	// A list of SpreadOrder whose gateways have all failed joins the next one, which then ends long after the others.
+	const minListLength = 3
+	spread := (workstationCount + uploadsPerGateway - 1) / uploadsPerGateway
+	return max(minSpread, min(spread, maxSpread, (validatorCount-1)/minListLength))
 }
 
 // SpreadOrder deals order into spread lists and joins them, starting with the list of the workstation at position.

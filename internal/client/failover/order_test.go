@@ -73,7 +73,7 @@ func TestFailureOfFHospitalsGivesNoGatewayMoreThanAboutOneOfThem(t *testing.T) {
 		for failed := range isFailed {
 			order := NewTopology(wire.Digest{}, validators, failed.Hospital).ListRemoteGateways(round, failed.Hospital)
 			for position := range uint16(quota) {
-				dealt := SpreadOrder(order, ComputeUploadSpread(quota), position)
+				dealt := SpreadOrder(order, ComputeUploadSpread(quota, validatorCount), position)
 				selected := slices.DeleteFunc(dealt, func(gateway Gateway) bool { return isFailed[gateway] })[0]
 				counts[slices.Index(validators, selected)]++
 			}

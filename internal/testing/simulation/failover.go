@@ -71,7 +71,8 @@ func (workstation *workstation) runWithFailover(caller *actor, options operation
 	}
 	if options.uploadOpening != nil {
 		request.SetUploadTimes(options.uploadOpening, workstation.home.name)
-		request.Spread = failover.ComputeUploadSpread(workstation.home.hospital.WorkstationCount)
+		validatorCount := len(workstation.trust.GetValidators())
+		request.Spread = failover.ComputeUploadSpread(workstation.home.hospital.WorkstationCount, validatorCount)
 	}
 	if options.isCheckIn {
 		members := &caller.genesis.Membership

@@ -170,7 +170,8 @@ func (world *world) checkCloseBound() {
 	}
 	connectedAt = max(connectedAt, round.investigatedAt-time.Duration(settings.CheckInTimeout))
 	if round.roster == nil {
-		requireWithin("its first check-in", round.admittedAt, time.Duration(settings.CheckInTimeout)+limits.roster)
+		requireWithin("its first check-in", round.admittedAt,
+			world.extendToLastFailure(round.admittedAt, time.Duration(settings.CheckInTimeout))+limits.roster)
 		requireWithin("the roster notices", world.findQuorumSendTime(protocol.PayloadRosterNotice), limits.step)
 		return
 	}
@@ -178,12 +179,26 @@ func (world *world) checkCloseBound() {
 	if settings.RoundPeriod > 0 {
 		submitTime = max(submitTime, time.Duration(settings.RoundPeriod)+2*maxClockSkew)
 	}
-	requireWithin("its roster", round.sealedAt, submitTime+limits.close)
+	requireWithin("its roster", round.sealedAt, world.extendToLastFailure(round.sealedAt, submitTime)+limits.close)
 	requireWithin("its close", round.closedAt, limits.recovery)
 	requireWithin("the result votes", world.findQuorumSendTime(protocol.PayloadResult), limits.step)
 	if round.closedAt == 0 {
 		requireWithin("the dropout notices", world.findQuorumSendTime(protocol.PayloadDropoutNotice), limits.step)
 	}
+}
+
+// extendToLastFailure returns the time from start to the deadline after timeout, or to the last fault that has stopped
+// or cut off a gateway since, because that restarts the term G.
+func (world *world) extendToLastFailure(start, timeout time.Duration) time.Duration {
+	for index, fault := range world.schedule.Faults {
+		switch fault.Kind {
+		case FaultCrash, FaultWipe, FaultRollback, FaultPause, FaultIsolation, FaultSendFailure:
+			if len(fault.Targets) > 0 {
+				timeout = max(timeout, world.result.FaultStarts[index]-start)
+			}
+		}
+	}
+	return timeout
 }
 
 // sentPayload is a payload that its honest author has sent. A crash of the author may lose it.
