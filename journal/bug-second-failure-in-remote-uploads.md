@@ -18,7 +18,10 @@ The bounds counted from the deadline, while a workstation's work starts again wi
 |---|---|
 | f gateways fail in a row under one small upload, 11 s apart | `deadline.TestUploadIsCreditedAfterFailuresOfFGatewaysInARow` |
 | The same under a check-in | `deadline.TestEachLiarRestartsTheBoundsOnce` shows that its bound restarts |
-| A standby returns 50 s into remote uploads of 85 s. The workstations cancel them, and its own bound had passed | `simulation.TestPhaseWaitsForAStandbyThatReturnsLateInRemoteUploads`. A standby now gets the time of the remote uploads, as its validator did |
+| A standby returns 50 s into remote uploads of 85 s. The workstations cancel them, and its own bound had passed | `simulation.TestPhaseWaitsForAnOwnGatewayThatReturnsLateInRemoteUploads`. A standby now gets the time of the remote uploads, as its validator did |
+
+A trace of the first fix showed that a gateway that returns so late knows nothing of the longer bounds. It sealed each update at once, 13 batches for 24, until its slots were spent and
+the rest went back to other hospitals. An update that arrives after the gateway's last seal time now waits up to a quarter of `grace_period` for others, which makes it one batch.
 
 ## Credit against the liars' hold
 

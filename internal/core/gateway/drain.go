@@ -155,6 +155,11 @@ func (environment *environment) isLinkSlow() bool {
 // computeDueSealTime returns when to seal the ready updates of hospital in a due phase. The zero time means at once.
 func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule sealingRule, waiting backlog) time.Time {
 	dueAt, lastSealTime := sealer.Timer.GetDueTime(), sealer.computeLastSealTime()
+	if waiting.oldestReadyAt.After(lastSealTime) {
+		// A gateway that has restarted does not know that others have extended the bounds. Sealing each update at once
+		// would exhaust its slots, so it uses half of the slack that computeLastSealTime leaves.
+		lastSealTime = waiting.oldestReadyAt.Add(sealer.getGracePeriod() / 4)
+	}
 	isAnyIncomplete := slices.ContainsFunc(sealer.submissions.admitted, func(submission *Submission) bool {
 		return submission.hospital == hospital &&
 			(submission.state == submissionQueued || submission.state == submissionUploading) &&

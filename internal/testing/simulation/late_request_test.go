@@ -109,24 +109,32 @@ func TestRemoteUploadsAreRepeatedAfterALateSecondFailure(t *testing.T) {
 	}
 }
 
-// The workstations cancel their remote uploads, which need 85 s, long after the standby's own three batches.
-func TestPhaseWaitsForAStandbyThatReturnsLateInRemoteUploads(t *testing.T) {
+// The workstations cancel their remote uploads, which need 85 s, long after the three batches of their own gateway.
+// That gateway does not know for how long the others wait, and must not spend a slot on each update.
+func TestPhaseWaitsForAnOwnGatewayThatReturnsLateInRemoteUploads(t *testing.T) {
 	t.Parallel()
 	const validatorCount, workstationCount = 4, 24
-	schedule := simulation.NewSchedule(1, validatorCount)
-	schedule.UsesClientTimeouts = true
-	schedule.ParameterCount, schedule.BodyScale = 100_000, bodyScale
-	schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
-	schedule.Hospitals[0] = simulation.Hospital{
-		WorkstationCount: workstationCount, UploadLeads: []time.Duration{time.Second}, Standby: &simulation.Hospital{},
-		ApprovedMbitPerSecond: 1, LinkBytesPerSecond: bodyScale * 125_000,
+	for _, returning := range []int{0, simulation.GetStandbyIndex(0)} {
+		schedule := simulation.NewSchedule(1, validatorCount)
+		schedule.UsesClientTimeouts = true
+		schedule.ParameterCount, schedule.BodyScale = 100_000, bodyScale
+		schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
+		schedule.Hospitals[0] = simulation.Hospital{
+			WorkstationCount: workstationCount, UploadLeads: []time.Duration{time.Second},
+			Standby: &simulation.Hospital{}, ApprovedMbitPerSecond: 1, LinkBytesPerSecond: bodyScale * 125_000,
+		}
+		for _, gateway := range []int{0, simulation.GetStandbyIndex(0)} {
+			fault := simulation.Fault{
+				Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{gateway},
+				Duration: 5 * time.Minute,
+			}
+			if gateway == returning {
+				fault.Duration = lateRequestTimeout + 50*time.Second
+			}
+			schedule.Faults = append(schedule.Faults, fault)
+		}
+		result := runSchedule(t, schedule)
+		requireCount(t, result, "receipts", workstationCount+validatorCount-1)
+		requireCount(t, result, "child batches", 0)
 	}
-	fault := simulation.Fault{
-		Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{0}, Duration: 3 * time.Minute,
-	}
-	standbyFault := fault
-	standbyFault.Targets = []int{simulation.GetStandbyIndex(0)}
-	standbyFault.Duration = lateRequestTimeout + 50*time.Second
-	schedule.Faults = []simulation.Fault{fault, standbyFault}
-	requireCount(t, runSchedule(t, schedule), "receipts", workstationCount+validatorCount-1)
 }
