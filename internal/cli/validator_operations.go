@@ -59,6 +59,9 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
 	}
 	writeFailingTasks(table, status.FailingTasks)
+	for _, progress := range status.Transfers {
+		fmt.Fprintf(table, "%s\t%v\n", progress.Subject, progress)
+	}
 	if status.MissingEntryCount > 0 || status.MissingArtifactCount > 0 {
 		fmt.Fprintf(table, "not stored yet\t%d log entries, %d retained models and aggregates\n",
 			status.MissingEntryCount, status.MissingArtifactCount)

@@ -71,7 +71,7 @@ func (downloads *downloads) update(opening *protocol.Opening) {
 	light.models.Retain(downloads.listRetained(opening))
 	plan := artifact.Plan{
 		Digests: []wire.Digest{opening.Model}, MaxSizeBytes: light.context.MaxArtifactBytes,
-		Manifest: &opening.Manifest, Threshold: light.context.Committee.GetThreshold(),
+		Steps: opening.Steps, Manifest: &opening.Manifest, Threshold: light.context.Committee.GetThreshold(),
 	}
 	if light.models.Has(opening.Model) {
 		// Nothing may slow the model that all workstations wait for. The optimizer's state comes last: it only lets
@@ -80,8 +80,9 @@ func (downloads *downloads) update(opening *protocol.Opening) {
 		if light.context.Committee.FindIndex(downloads.sources.getHospitalKey()) < 0 {
 			plan.Digests = append(plan.Digests, opening.GetOptimizerState())
 		}
-	} else if !light.models.isDiskHung() || len(light.models.readingSince) == 0 {
-		plan.Steps = opening.Steps
+	}
+	if len(light.models.readingSince) > 0 && light.models.isDiskHung() {
+		plan.Steps = nil // The previous model cannot be read.
 	}
 	plan.Digests = slices.DeleteFunc(plan.Digests, func(digest wire.Digest) bool {
 		return digest == wire.Digest{} || light.models.Has(digest)

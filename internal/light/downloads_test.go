@@ -119,6 +119,11 @@ func TestBrokenDownloadResumes(t *testing.T) {
 	result := fixture.RunRound(fixture.others...)
 	fixture.RunFor(time.Minute)
 	fixture.requirePieces(t, map[wire.Digest]int{result.AggregateDigest: 2})
+	transfers := fixture.member.Core.GetStatus().Transfers
+	if len(transfers) != 1 || transfers[0].Subject != protocol.TransferAggregate ||
+		100*transfers[0].DoneBytes/transfers[0].TotalBytes != 65 {
+		t.Errorf("the status lists the transfers %v, expected 65%% of the aggregate", transfers)
+	}
 	fixture.Intercept = nil
 	fixture.requireModel(t, result.ModelDigest)
 	fixture.requirePieces(t, map[wire.Digest]int{result.AggregateDigest: downloadPieceCount - 2})
@@ -172,5 +177,22 @@ func TestFaultySourceDelaysTheModelByAtMostOneTimeout(t *testing.T) {
 			t.Errorf("%s: the model takes %v after %d faulty answers, expected at most 2s after 1",
 				fault.name, delay, faultCount)
 		}
+	}
+}
+
+func TestStatusShowsTheBatchInTransit(t *testing.T) {
+	fixture := newDownloadFixture(t)
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == memberIndex && envelope.To > 0 && envelope.Message.Kind.GetLane() == wire.LaneBulk
+	}
+	fixture.CheckIn(fixture.Workstations...)
+	fixture.Mask(fixture.Workstations...)
+	fixture.own[0].StartUpload(fixture.member)
+	fixture.RunFor(2 * time.Second)
+	const shardBytes = 4 * downloadParameterCount / 2
+	transfers := fixture.member.Core.GetStatus().Transfers
+	if len(transfers) != 1 || transfers[0].Subject != protocol.TransferBatch ||
+		transfers[0].DoneBytes < shardBytes || transfers[0].TotalBytes != 3*transfers[0].DoneBytes {
+		t.Errorf("the status lists the transfers %v, expected one of the three shards that a quorum needs", transfers)
 	}
 }

@@ -138,6 +138,9 @@ func (light *Node) GetStatus() *protocol.Status {
 	status.Link.RequiredReceiveBytesPerSecond = 0 // A light gateway receives no shards and no sums.
 	status.IsKeyRejected = light.exclusion != nil || light.peers.IsKeyRejected(context.Committee)
 	status.Round, status.Phase = light.getPosition()
+	if light.roles != nil {
+		status.Transfers = append(light.roles.gateway.ListTransfers(), light.downloads.ListTransfers()...)
+	}
 	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {
 		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name
 		status.IsStandby = self.IsStandby()

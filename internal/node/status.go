@@ -75,6 +75,10 @@ func (node *Node) GetStatus() *protocol.Status {
 	if roles != nil && roles.phase == protocol.PhaseRecovery && roles.aggregator.HasEvidenceOfLoss() {
 		_, status.RoundFailsAt = roles.timer.GetWindow()
 	}
+	if roles != nil {
+		status.Transfers = roles.gateway.ListTransfers()
+	}
+	status.Transfers = append(status.Transfers, node.catchup.Downloads.ListTransfers()...)
 	status.MissingEntryCount = node.log.CountMissing()
 	status.MissingArtifactCount = node.countMissingArtifacts()
 	status.IsModelMissing = node.isInputMissing(state.StudyState.Model)

@@ -89,6 +89,8 @@ type Status struct {
 	IsShareKeyMissing bool `json:"share_key_missing,omitempty"`
 	// FailingTasks is only for the operator, because its errors name local paths.
 	FailingTasks []host.TaskFailure `json:"failing_tasks,omitempty" cbor:",omitempty"`
+	// Transfers lists the downloads and batches in progress.
+	Transfers []TransferProgress `json:"transfers,omitempty" cbor:",omitempty"`
 	// Rounds holds the latest rounds that this process has executed, oldest first. The last is in progress.
 	Rounds []RoundStatistics `json:"rounds"`
 	// EgressBytes counts what this process has sent to other validators.

@@ -51,6 +51,8 @@ type Disperser struct {
 	// recoveredCount validators have acknowledged after maxResendCount copies.
 	recoveredCount int
 	isCanceled     bool
+	// bodyBytes is the size of the largest part's body.
+	bodyBytes int
 }
 
 type recipient struct {
@@ -75,6 +77,7 @@ func NewDisperser(dispersal Dispersal) *Disperser {
 	disperser := &Disperser{dispersal: dispersal}
 	disperser.dispersal.Parts = nil
 	for _, part := range dispersal.Parts {
+		disperser.bodyBytes = max(disperser.bodyBytes, len(part.Body))
 		transfer := &wire.Transfer{}
 		part = part.WithTransfer(transfer).WithPriority(wire.PrioritySpare)
 		disperser.recipients = append(disperser.recipients, recipient{part: part, transfer: transfer})
@@ -117,6 +120,22 @@ func (disperser *Disperser) assignPriorities() []int {
 		}
 	}
 	return indexes
+}
+
+// GetProgress returns how much has been sent of the bodies for the quorum that is furthest ahead.
+func (disperser *Disperser) GetProgress() (sentBytes, totalBytes int) {
+	unsentSizes := make([]int, len(disperser.recipients))
+	for index, target := range disperser.recipients {
+		if !target.isAcknowledged {
+			unsentSizes[index] = max(disperser.bodyBytes-target.transfer.CountSentBytes(), 0)
+		}
+	}
+	slices.Sort(unsentSizes)
+	for _, unsentBytes := range unsentSizes[:disperser.dispersal.Committee.GetQuorum()] {
+		sentBytes += disperser.bodyBytes - unsentBytes
+		totalBytes += disperser.bodyBytes
+	}
+	return sentBytes, totalBytes
 }
 
 // IsPreferred reports whether the part of the validator with index has priority.

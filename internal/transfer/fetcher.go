@@ -63,7 +63,8 @@ type source struct {
 	outstanding *request
 	// hasFailed puts the source behind the others.
 	hasFailed bool
-	// hasWithheld is set from the end of a request that it left overdue without a byte until its next answer.
+	// hasWithheld is set from the end of a request that it left overdue without a byte, or that a redundant source
+	// answered first, until its next answer.
 	hasWithheld bool
 	// doublingCount outlives a request, or the copies of answers that are merely late could fill the link.
 	doublingCount int
@@ -271,7 +272,8 @@ func (fetcher *Fetcher) removeRequest(removed *request) {
 }
 
 func (fetcher *Fetcher) declineRequest(declined *request) {
-	fetcher.getSource(declined.from).hasWithheld = declined.IsOverdue() && declined.receivedBytes == 0
+	isOvertaken := declined.fetch.NeededCount == 1 && declined.fetch.RedundantCount > 0
+	fetcher.getSource(declined.from).hasWithheld = isOvertaken || declined.IsOverdue() && declined.receivedBytes == 0
 	fetcher.removeRequest(declined)
 	fetcher.inbox.Decline(declined.from)
 }

@@ -63,3 +63,16 @@ func TestGrantsForALightGatewaysUploadsAreNotLimited(t *testing.T) {
 		validator.receiveMessage(t)
 	})
 }
+
+func TestLateAnswerLeavesTheAllowanceOfTheNextRequest(t *testing.T) {
+	const answerBytes = 1 << 20
+	synctest.Test(t, func(t *testing.T) {
+		gateway, validator := startLightGateway(t)
+		gateway.Send(validator.key, wire.NewMessage(wire.KindArtifactRequest, 0).WithMaxAnswerBytes(answerBytes))
+		gateway.Send(validator.key, wire.NewMessage(wire.KindArtifactRequest, 1).WithMaxAnswerBytes(answerBytes))
+		for number, sizeBytes := range []int{100, answerBytes / 2} {
+			validator.Send(gateway.key, wire.NewMessage(wire.KindArtifact, number).WithBody(make([]byte, sizeBytes)))
+			gateway.receiveMessage(t)
+		}
+	})
+}

@@ -78,6 +78,12 @@ func (expected *expectedAnswers) addAnswer(kind wire.Kind) {
 	expected.counts[kind] = min(expected.counts[kind]+1, maxExpectedAnswerCount)
 }
 
+func (expected *expectedAnswers) hasAnswer(kind wire.Kind) bool {
+	expected.mutex.Lock()
+	defer expected.mutex.Unlock()
+	return expected.counts[kind] > 0
+}
+
 func (expected *expectedAnswers) takeAnswer(kind wire.Kind) (isExpected bool) {
 	expected.mutex.Lock()
 	defer expected.mutex.Unlock()

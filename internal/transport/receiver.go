@@ -166,7 +166,10 @@ func (receiver *receiver) receiveContent(ctx context.Context, announced announce
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		receiver.peer.downlink.recordReceived(message.Kind)
+		// The answer to a declined request can arrive after the next request, whose allowance it must leave.
+		if !receiver.peer.expected.hasAnswer(message.Kind) {
+			receiver.peer.downlink.recordReceived(message.Kind)
+		}
 		return receiver.routeMessage(ctx, message)
 	}
 	if receiver.isPooled(announced.getSize()) {

@@ -52,9 +52,10 @@ func (index *pieceIndex) equals(other *pieceIndex) bool {
 type assembly struct {
 	*pieceIndex
 	// getContent allocates outside the event loop. A worker writes only the range of the piece that it checks.
-	getContent    func() []byte
-	isReceived    []bool
-	receivedBytes int
+	getContent func() []byte
+	isReceived []bool
+	// receivedBytes of the artifact have travelled as packedBytes.
+	receivedBytes, packedBytes int
 	// hasher has the first hashedCount pieces. It belongs to a worker while isHashing.
 	hasher      hash.Hash
 	hashedCount int
@@ -119,8 +120,8 @@ func (download *download) abandonIndex() {
 	download.assembly = nil
 }
 
-// listItems returns the next windowSize pieces that are missing, and the index unless it is proven.
-func (download *download) listItems(plan *Plan, windowSize int) (items []transfer.Item) {
+// listItems returns the next pieceCount pieces that are missing, and the index unless it is proven.
+func (download *download) listItems(plan *Plan, pieceCount int) (items []transfer.Item) {
 	var voters, others []identity.PublicKey
 	assembly := download.assembly
 	for _, key := range plan.Sources {
@@ -148,11 +149,19 @@ func (download *download) listItems(plan *Plan, windowSize int) (items []transfe
 	if assembly == nil {
 		return items
 	}
-	for number := assembly.hashedCount; number < len(assembly.isReceived) && windowSize > 0; number++ {
+	var numbers []int
+	for number := assembly.hashedCount; number < len(assembly.isReceived) && len(numbers) < pieceCount; number++ {
 		if !assembly.isReceived[number] && !download.isChecking(number) {
-			items = append(items, download.newItem(number, getPieceSize(assembly.sizeBytes), voters))
-			windowSize--
+			numbers = append(numbers, number)
 		}
+	}
+	for _, number := range numbers {
+		item := download.newItem(number, getPieceSize(assembly.sizeBytes), voters)
+		// No request times out while the link is full, so a withheld piece would otherwise wait for all others.
+		if numbers[len(numbers)-1]-number >= maxLagPieceCount {
+			item.RedundantCount = 1
+		}
+		items = append(items, item)
 	}
 	return items
 }

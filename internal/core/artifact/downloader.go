@@ -18,6 +18,8 @@ import (
 const (
 	// windowSize pieces are requested at a time, each from another source, which keeps the link full between requests.
 	windowSize = 6
+	// A piece that maxLagPieceCount others have overtaken is requested from a second source.
+	maxLagPieceCount = 3 * windowSize
 	// maxBegunCount bounds the incomplete artifacts in memory, beside the most urgent one.
 	maxBegunCount = 1
 	// retryInterval spaces the requests for artifacts that no source has.
@@ -68,6 +70,8 @@ type Downloader struct {
 	plan    Plan
 	// downloads has an element for each artifact that the plan needs from a peer.
 	downloads map[wire.Digest]*download
+	// needed lists those of the last Update, most urgent first.
+	needed []*download
 	// application is the step whose inputs are being gathered or applied, or nil.
 	application *application
 	// failedSteps holds the aggregates that have led to another model.
@@ -110,6 +114,7 @@ func (downloader *Downloader) Update(plan Plan) {
 	}
 	downloader.plan = plan
 	needed := downloader.listDownloads()
+	downloader.needed = needed
 	if len(needed) == 0 {
 		downloader.fetcher.Update()
 		return
@@ -219,6 +224,7 @@ func (downloader *Downloader) HandleAnswer(from identity.PublicKey, answer *Answ
 			start, end := getPieceRange(assembly.sizeBytes, request.Number)
 			assembly.isReceived[request.Number] = true
 			assembly.receivedBytes += end - start
+			assembly.packedBytes += len(body)
 			downloader.hashPieces(download)
 		})
 	}
@@ -342,25 +348,3 @@ func (downloader *Downloader) storeArtifact(digest wire.Digest, content []byte, 
 		write(digest, content, func() { downloader.RequestUpdate(0) })
 	}
 }
-
-// GetProgress returns how often all sources have been asked in vain for the missing artifact with digest, and whether
-// it is arriving or being stored.
-func (downloader *Downloader) GetProgress(digest wire.Digest) (passCount int, isArriving bool) {
-	download := downloader.downloads[digest]
-	if download == nil {
-		return 0, downloader.Holder.IsWriting(digest)
-	}
-	isArriving = download.assembly != nil && download.passCount == 0
-	return download.passCount, isArriving || downloader.fetcher.IsReceiving(download.request)
-}
-
-// FindDenial returns the last answer of source if that says that it lacks the artifact with digest, or else nil.
-func (downloader *Downloader) FindDenial(digest wire.Digest, source identity.PublicKey) *Answer {
-	if download := downloader.downloads[digest]; download != nil {
-		return download.denials[source]
-	}
-	return nil
-}
-
-// GetProgressTime returns when a source last delivered, or stated that it is about to have the requested artifact.
-func (downloader *Downloader) GetProgressTime() time.Time { return downloader.progressAt }

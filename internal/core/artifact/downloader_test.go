@@ -19,8 +19,9 @@ import (
 // testHost delivers each message after a millisecond of virtual time.
 type testHost struct {
 	host.Host
-	clock   *virtualtime.Clock
-	deliver func(to identity.PublicKey, message wire.Message)
+	clock          *virtualtime.Clock
+	isDownlinkFull bool
+	deliver        func(to identity.PublicKey, message wire.Message)
 }
 
 func (local *testHost) Now() time.Time { return time.Unix(1, 0).Add(local.clock.Elapsed) }
@@ -31,7 +32,9 @@ func (local *testHost) Send(to identity.PublicKey, message wire.Message) {
 	local.clock.RunAfter(time.Millisecond, func() { local.deliver(to, message) })
 }
 
-func (*testHost) GetProgress(identity.PublicKey, wire.Kind) host.Progress { return host.Progress{} }
+func (local *testHost) GetProgress(identity.PublicKey, wire.Kind) host.Progress {
+	return host.Progress{IsDownlinkFull: local.isDownlinkFull}
+}
 
 // network has a downloader of content, and 7 sources that hold nothing at first.
 type network struct {
@@ -42,10 +45,11 @@ type network struct {
 	disks   []*memorystore.Store
 	// withholdsPieces marks the sources that answer only with their index.
 	withholdsPieces [7]bool
+	isDownlinkFull  bool
 }
 
-func newNetwork() *network {
-	created := &network{content: make([]byte, 3*minPieceBytes+5)}
+func newNetwork(pieceCount int) *network {
+	created := &network{content: make([]byte, (pieceCount-1)*minPieceBytes+5)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(created.content)
 	created.digest = wire.HashBytes(created.content)
 	for index := range byte(7) {
@@ -58,7 +62,7 @@ func newNetwork() *network {
 // requireDownload runs a download, which must take at most timeout.
 func (network *network) requireDownload(t *testing.T, timeout time.Duration) {
 	t.Helper()
-	local := &testHost{clock: &network.Clock}
+	local := &testHost{clock: &network.Clock, isDownlinkFull: network.isDownlinkFull}
 	disk := memorystore.New()
 	downloader := NewDownloader(Config{
 		Host: local, Holder: NewCache(local, disk), Logger: slog.New(slog.DiscardHandler),
@@ -81,7 +85,7 @@ func (network *network) requireDownload(t *testing.T, timeout time.Duration) {
 	}
 	for network.Elapsed < timeout {
 		downloader.Update(Plan{
-			Digests: []wire.Digest{network.digest}, MaxSizeBytes: 1 << 20, Sources: network.keys, Threshold: 3,
+			Digests: []wire.Digest{network.digest}, MaxSizeBytes: 1 << 30, Sources: network.keys, Threshold: 3,
 		})
 		network.RunFor(10 * time.Millisecond)
 	}
@@ -93,7 +97,7 @@ func (network *network) requireDownload(t *testing.T, timeout time.Duration) {
 // A proposed model has only one honest holder, so no index of it is proven.
 func TestOnlyHolderOutlastsTwoSourcesWithAnotherIndex(t *testing.T) {
 	for withholdsPieces, timeout := range map[bool]time.Duration{false: time.Second, true: 3 * time.Second} {
-		network := newNetwork()
+		network := newNetwork(4)
 		network.disks[6].WriteBlob(GetBlobName(network.digest), network.content)
 		for index := range 2 {
 			network.disks[index].WriteBlob(GetBlobName(network.digest), network.content[1:])
@@ -103,8 +107,18 @@ func TestOnlyHolderOutlastsTwoSourcesWithAnotherIndex(t *testing.T) {
 	}
 }
 
+func TestWithheldPieceIsRequestedAgainWhileTheLinkIsFull(t *testing.T) {
+	network := newNetwork(maxLagPieceCount + windowSize)
+	for _, disk := range network.disks {
+		disk.WriteBlob(GetBlobName(network.digest), network.content)
+	}
+	network.withholdsPieces[0] = true
+	network.isDownlinkFull = true
+	network.requireDownload(t, time.Second)
+}
+
 func TestServerSendsNoPieceThatTheDiskHasChanged(t *testing.T) {
-	network := newNetwork()
+	network := newNetwork(4)
 	var bodies [][]byte
 	local := &testHost{clock: &network.Clock, deliver: func(_ identity.PublicKey, message wire.Message) {
 		bodies = append(bodies, message.Body)
@@ -123,7 +137,7 @@ func TestServerSendsNoPieceThatTheDiskHasChanged(t *testing.T) {
 }
 
 func TestFastValidatorsAreAskedFirst(t *testing.T) {
-	sources := newNetwork().keys
+	sources := newNetwork(4).keys
 	var hospitals []membership.Hospital
 	for index, rate := range []uint32{30, 300, 1000, 1000, 300, 1000, 1000} {
 		hospitals = append(hospitals, membership.Hospital{Key: sources[index], LinkMbitPerSecond: rate})

@@ -174,6 +174,25 @@ func (sender *Sender) findBatch(digest wire.Digest) *relayedBatch {
 	return sender.batches[index]
 }
 
+// GetProgress returns how much of the batch with digest has left for the relays, or zeros if it goes directly.
+func (sender *Sender) GetProgress(digest wire.Digest) (sentBytes, totalBytes int) {
+	batch := sender.findBatch(digest)
+	if batch == nil || sender.hasFailed {
+		return 0, 0
+	}
+	totalBytes = field.ElementSize * sender.plan.shardLength * sender.plan.rowCount
+	if batch.pieces == nil {
+		return totalBytes, totalBytes
+	}
+	unsentBytes := len(batch.pieces.unassigned) * sender.plan.rowCount * sender.plan.getFragmentBytes(0)
+	for _, flow := range batch.pieces.flows {
+		for _, piece := range flow.pending {
+			unsentBytes += piece.sizeBytes - piece.sentBytes
+		}
+	}
+	return max(totalBytes-unsentBytes, 0), totalBytes
+}
+
 // HandleReply follows the answers of validator from, also when the gateway no longer does.
 func (sender *Sender) HandleReply(from identity.ValidatorIndex, reply *protocol.DeliveryReply) {
 	switch batch := sender.findBatch(reply.Subject); {

@@ -88,6 +88,17 @@ func TestEachPieceReachesOneRelayThatReads(t *testing.T) {
 	}
 }
 
+func TestProgressCountsThePiecesThatHaveLeft(t *testing.T) {
+	test := startSender(time.Hour)
+	expectedTotal := test.sender.plan.rowCount * len(field.AsBytes(test.shards[0]))
+	for _, expected := range []int{0, expectedTotal} {
+		if sent, total := test.sender.GetProgress(wire.Digest{}); sent != expected || total != expectedTotal {
+			t.Errorf("%d of %d bytes are sent, expected %d of %d", sent, total, expected, expectedTotal)
+		}
+		test.runRelays(4 * time.Second)
+	}
+}
+
 func TestOutageOfTheOwnLinkDoesNotEndTheUseOfRelays(t *testing.T) {
 	test := startSender(time.Hour)
 	test.runRelays(10*time.Second, 0, 1, 2, 3, 4, 5, 6)

@@ -42,6 +42,9 @@ export function renderRound({ status, deadline, paused, results }) {
     const remainingSeconds = getSecondsBetween(status.time, deadline);
     notes.push(remainingSeconds > 0 ? `deadline in ${formatDuration(remainingSeconds)}` : "the deadline has passed");
   }
+  for (const { subject, done_bytes, total_bytes } of status.transfers ?? []) {
+    notes.push(`${subject}: ${(done_bytes / 1e6).toFixed(1)} of ${(total_bytes / 1e6).toFixed(1)} MB`);
+  }
   setContent("round", status.round === 0 ? "No round yet" : `Round ${status.round}`);
   setContent("round-note", notes.join(" · "));
   const phases = [
