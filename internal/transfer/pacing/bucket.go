@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -103,6 +104,8 @@ func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arri
 	bucket.sampler.recordArrival(now, &account.path, previous, arrival)
 	added, isClosed := bucket.sampler.closeSample(now, bucket.link.validatorCount)
 	if !isClosed {
+		proven := bucket.sampler.computeProvenThroughput(identity.GetFaultLimit(bucket.link.validatorCount))
+		bucket.estimator.peakThroughput = max(bucket.estimator.peakThroughput, proven)
 		return
 	}
 	// A change of the rate shows once each validator has had a chunk, and a round trip has passed.

@@ -25,3 +25,21 @@ func TestProvenSendRateNeverExceedsTheLink(t *testing.T) {
 		}
 	}
 }
+
+// A relayed gateway may send its bulk data to only f+1 validators, which close no sample.
+func TestSendRateIsProvenByMoreThanFValidators(t *testing.T) {
+	const bytesPerSecond, faultLimit = 30 * mbit, 3
+	for _, peerCount := range []int{faultLimit, faultLimit + 1} {
+		network := newNetwork(10, bytesPerSecond, pacing.Limits{})
+		for _, peer := range network.peers[:peerCount] {
+			message := network.newMessage(wire.KindShardDelivery, wire.PriorityQuorum)
+			network.local.Send(peer, message, 4e6, latency, func() {})
+		}
+		network.RunFor(time.Minute)
+		rate := int(network.local.Link.GetRates().GetProvenSendRate())
+		if isProven := rate > bytesPerSecond/2; isProven != (peerCount > faultLimit) || rate > bytesPerSecond*11/10 {
+			t.Errorf("the proven rate after transfers to %d validators is %d on a link of %d",
+				peerCount, rate, bytesPerSecond)
+		}
+	}
+}

@@ -10,7 +10,8 @@ import (
 
 const (
 	// sampleTime is the shortest measurement of a throughput.
-	sampleTime = 70 * time.Millisecond
+	sampleTime    = 70 * time.Millisecond
+	minProvenTime = 4 * sampleTime
 	// driftDivisor allows two clocks to drift apart by 500 parts per million, the largest slew of NTP.
 	driftDivisor = 2000
 )
@@ -48,6 +49,10 @@ type path struct {
 	transit, baseTransit time.Duration
 	// recordedAt is zero before the first arrival.
 	recordedAt time.Time
+}
+
+func (measured *path) getThroughput() host.Rate {
+	return host.Rate(float64(measured.sizeBytes) / measured.duration.Seconds())
 }
 
 // sampler combines the paths of one direction, so that f of them cannot move a sample.
@@ -95,13 +100,29 @@ func (sampler *sampler) closeSample(now time.Time, validatorCount int) (closed s
 	return closed, true
 }
 
+// computeProvenThroughput returns the throughput that more than faultLimit paths of the open sample have reached for
+// minProvenTime, or 0. A relayed gateway may never have the paths that close a sample.
+func (sampler *sampler) computeProvenThroughput(faultLimit int) host.Rate {
+	var throughputs []host.Rate
+	for _, measured := range sampler.paths {
+		if measured.duration >= minProvenTime {
+			throughputs = append(throughputs, measured.getThroughput())
+		}
+	}
+	if len(throughputs) <= faultLimit {
+		return 0
+	}
+	slices.Sort(throughputs)
+	return throughputs[len(throughputs)-1-faultLimit]
+}
+
 // computeMedian needs more than faultLimit paths. The median of more than twice that lies between honest values.
 // With fewer, the values that remain without faultLimit from either end enclose an honest one, and must agree.
 func computeMedian(paths []*path, faultLimit int) (median sample, isDecided bool) {
 	var throughputs []host.Rate
 	var durations, queues []time.Duration
 	for _, measured := range paths {
-		throughputs = append(throughputs, host.Rate(float64(measured.sizeBytes)/measured.duration.Seconds()))
+		throughputs = append(throughputs, measured.getThroughput())
 		durations = append(durations, measured.duration)
 		queues = append(queues, max(measured.transit-measured.baseTransit, 0))
 	}
