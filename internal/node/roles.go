@@ -185,6 +185,9 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	roles.custodian.Update()
 	roles.assembler.Update()
 	roles.forwarder.Update()
+	if roles.phase == protocol.PhaseRecovery || roles.phase == protocol.PhaseSubmit && roles.timer.IsDue() {
+		roles.forwarder.RefusePieces()
+	}
 	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
 		manager.updateGateway(manager.updateIdleRound())

@@ -166,7 +166,7 @@ func (disperser *Disperser) HasSentFragments(index int) bool {
 func (disperser *Disperser) PostponeProbes() { disperser.probedAt = disperser.dispersal.Host.Now() }
 
 func (disperser *Disperser) sendFirstCopy(index int, message wire.Message) {
-	if target := &disperser.recipients[index]; !target.isHeld {
+	if target := &disperser.recipients[index]; !target.isHeld && !target.isAcknowledged {
 		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], message.WithPriority(target.priority))
 	}
 }

@@ -18,6 +18,7 @@ const maxAssemblyCount = 2
 
 // Custodian stores the validator's shards.
 type Custodian interface {
+	CheckDelivery(from identity.GatewayIndex, delivery *protocol.ShardDelivery) error
 	HandleShard(from identity.GatewayIndex, delivery *protocol.ShardDelivery, shard []byte) error
 	IsHeld(batch wire.Digest) bool
 }
@@ -64,6 +65,9 @@ func (assembler *Assembler) HandleAnnouncement(from identity.GatewayIndex, deliv
 	case named != from || digestCount != assembler.plan.pieceCount:
 		return fmt.Errorf("the announcement names gateway %d and %d fragments, expected %d and %d",
 			named, digestCount, from, assembler.plan.pieceCount)
+	}
+	if err := assembler.custodian.CheckDelivery(from, delivery); err != nil {
+		return err
 	}
 	batch := delivery.Manifest.ComputeDigest(assembler.Round.Domain)
 	if assembler.findAssembly(from, batch) != nil || assembler.custodian.IsHeld(batch) {

@@ -18,6 +18,8 @@ func (custodian *testCustodian) HandleShard(_ identity.GatewayIndex, _ *protocol
 	return nil
 }
 
+func (*testCustodian) CheckDelivery(identity.GatewayIndex, *protocol.ShardDelivery) error { return nil }
+
 func (*testCustodian) IsHeld(wire.Digest) bool { return false }
 
 type assemblerTest struct {

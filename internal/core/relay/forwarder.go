@@ -24,10 +24,10 @@ type Forwarder struct {
 	// usedBytes counts the pieces of each hospital.
 	usedBytes map[identity.HospitalIndex]int
 	// encodingBytes is the size of the fragments that workers are computing.
-	encodingBytes int
-	queued        []queuedFragment
-	updatedHeight uint64
-	isStopped     bool
+	encodingBytes    int
+	queued           []queuedFragment
+	updatedHeight    uint64
+	isDue, isStopped bool
 }
 
 type queuedFragment struct {
@@ -49,7 +49,7 @@ func (forwarder *Forwarder) HandlePiece(from identity.GatewayIndex, piece *proto
 	planned := forwarder.plan
 	hospital := from.GetHospital()
 	switch {
-	case piece.Round != forwarder.Round.Domain.Round || forwarder.isStopped:
+	case piece.Round != forwarder.Round.Domain.Round || forwarder.isDue || forwarder.isStopped:
 		return nil
 	case !planned.isRelayed[hospital] || !slices.Contains(planned.relays, forwarder.Self.GetHospital().GetValidator()):
 		return fmt.Errorf("the approved link rates do not make this validator a relay of gateway %d", from)
@@ -134,6 +134,10 @@ func (forwarder *Forwarder) Update() {
 		}
 	}
 }
+
+// RefusePieces drops further pieces, at the deadline. An honest gateway sends none from then on, so the fragments that
+// faulty ones can queue leave within the drain bound, and do not delay the close.
+func (forwarder *Forwarder) RefusePieces() { forwarder.isDue = true }
 
 // Stop withdraws all fragments, and drops further pieces.
 func (forwarder *Forwarder) Stop() {

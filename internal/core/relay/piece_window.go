@@ -52,11 +52,6 @@ func (sender *Sender) newPieceWindow(digest wire.Digest, disperser *transfer.Dis
 	window.header = protocol.Piece{
 		Round: sender.Round.Domain.Round, Batch: digest, Preferred: protocol.NewBitmap(validatorCount),
 	}
-	for index := range validatorCount {
-		if disperser.IsPreferred(index) {
-			window.header.Preferred.Set(index)
-		}
-	}
 	for index := range sender.plan.rowCount {
 		window.rows = append(window.rows, disperser.GetPart(index).Body)
 	}
@@ -64,6 +59,15 @@ func (sender *Sender) newPieceWindow(digest wire.Digest, disperser *transfer.Dis
 		window.unassigned = append(window.unassigned, index)
 	}
 	return window
+}
+
+// setPreferred follows the start of disperser.
+func (window *pieceWindow) setPreferred(disperser *transfer.Disperser) {
+	for index := range window.sender.Round.Committee.Keys {
+		if disperser.IsPreferred(index) {
+			window.header.Preferred.Set(index)
+		}
+	}
 }
 
 // update refills the window, and reports whether each piece has left or no relay remains.

@@ -49,12 +49,14 @@ type Sender struct {
 type relayedBatch struct {
 	digest    wire.Digest
 	disperser *transfer.Disperser
+	// announcements is nil once the disperser has started.
+	announcements []wire.Message
 	// pieces is nil once each has left or the relays are given up.
 	pieces *pieceWindow
 	// expiresAt ends the wait for the relays. It is zero before the first piece.
 	expiresAt time.Time
-	// directBytes is the size of the fragments that the gateway has sent itself.
-	directBytes int
+	// directBytes is, by validator index, the part of its shard that the gateway has sent itself.
+	directBytes []int
 }
 
 // NewSender returns the sender of the gateway config.Self.
@@ -111,9 +113,11 @@ func (sender *Sender) Start(
 	if hospital := sender.Self.GetHospital(); sender.Round.Committee.HasValidator(hospital) {
 		announcements[hospital] = disperser.GetPart(int(hospital)) // It does not cross the slow link.
 	}
-	disperser.StartWithAnnouncements(announcements)
-	added := &relayedBatch{digest: digest, disperser: disperser, pieces: sender.newPieceWindow(digest, disperser)}
-	sender.batches = append(sender.batches, added)
+	disperser.PostponeProbes()
+	sender.batches = append(sender.batches, &relayedBatch{
+		digest: digest, disperser: disperser, announcements: announcements,
+		pieces: sender.newPieceWindow(digest, disperser), directBytes: make([]int, len(announcements)),
+	})
 	if len(sender.batches) == 1 {
 		sender.updateBatches()
 	}
@@ -132,6 +136,9 @@ func (sender *Sender) updateBatches() {
 			sender.hasFailed = sender.hasFailed || !isEnded
 			batch.pieces.cancel()
 			batch.pieces = nil
+			if batch.announcements != nil && !isEnded {
+				batch.disperser.Start()
+			}
 		default:
 			batch.disperser.PostponeProbes()
 			if isLinkFree {
@@ -149,7 +156,11 @@ func (sender *Sender) updateBatches() {
 }
 
 func (sender *Sender) updatePieces(batch *relayedBatch, now time.Time) (isDone bool) {
-	if batch.expiresAt.IsZero() {
+	// An earlier announcement would replace that of a batch whose pieces have yet to leave.
+	if batch.announcements != nil {
+		batch.disperser.StartWithAnnouncements(batch.announcements)
+		batch.announcements = nil
+		batch.pieces.setPreferred(batch.disperser)
 		own := &sender.Round.Membership.Hospitals[sender.Self.GetHospital()]
 		batch.expiresAt = now.Add(max(sender.Round.GetDrainBounds().GetBatchTime(own), sender.computeDirectTime()))
 	}
@@ -200,6 +211,9 @@ func (sender *Sender) HandleReply(from identity.ValidatorIndex, reply *protocol.
 	case reply.Acknowledgement != nil:
 		batch.disperser.HandleAcknowledgement(int(from))
 	case reply.IsMissing && reply.Refusal == "" && batch.disperser.MayAcknowledge(int(from)):
+		if batch.disperser.IsProbed(int(from)) {
+			sender.recordDirectBytes(batch, from, field.ElementSize*sender.plan.shardLength)
+		}
 		batch.disperser.HandleMissing(int(from))
 	}
 }
@@ -230,11 +244,21 @@ func (sender *Sender) HandleReport(from identity.ValidatorIndex, report *protoco
 			header := protocol.Fragment{Gateway: sender.Self, Batch: batch.digest, Index: index}
 			message := wire.NewMessage(wire.KindFragment, header).WithBody(planned.getFragment(shard, index))
 			batch.disperser.SendFragment(int(from), message)
-			batch.directBytes += len(message.Body)
+			sender.recordDirectBytes(batch, from, len(message.Body))
 		}
 	}
-	// Each validator is sent its fragments once, so f of them cannot reach k shards by false reports.
-	sender.hasFailed = sender.hasFailed || isUrgent || batch.directBytes >= planned.rowCount*len(shard)
+	sender.hasFailed = sender.hasFailed || isUrgent
+}
+
+// recordDirectBytes gives up the relays at k shards. A validator counts for at most one, so false reports of f do not.
+func (sender *Sender) recordDirectBytes(batch *relayedBatch, to identity.ValidatorIndex, sizeBytes int) {
+	shardBytes := field.ElementSize * sender.plan.shardLength
+	batch.directBytes[to] = min(batch.directBytes[to]+sizeBytes, shardBytes)
+	totalBytes := 0
+	for _, sentBytes := range batch.directBytes {
+		totalBytes += sentBytes
+	}
+	sender.hasFailed = sender.hasFailed || totalBytes >= sender.plan.rowCount*shardBytes
 }
 
 // Close withdraws all that has not been sent, at the end of the round.

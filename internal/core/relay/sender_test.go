@@ -32,20 +32,23 @@ func startSender(timeout time.Duration) *senderTest {
 	test := &senderTest{testHost: newHost(state), shards: makeShards(state)}
 	test.sendRate = getApprovedRate(state.Context, member.GetHospital())
 	test.deadline = test.Now().Add(timeout)
-	config := test.getConfig(member)
-	test.sender = NewSender(config)
+	test.sender = NewSender(test.getConfig(member))
+	test.startBatch(wire.Digest{})
+	test.takeMessages(wire.KindShardDelivery)
+	return test
+}
+
+func (test *senderTest) startBatch(digest wire.Digest) {
 	var parts, announcements []wire.Message
 	for _, shard := range test.shards {
 		announcements = append(announcements, wire.Message{Kind: wire.KindShardDelivery})
 		parts = append(parts, wire.Message{Kind: wire.KindShardDelivery, Body: field.AsBytes(shard)})
 	}
-	test.sender.Start(test, wire.Digest{}, transfer.NewDisperser(transfer.Dispersal{
-		Host: test, TimeoutFactor: 1, Committee: state.Committee, IsConnected: config.IsReachable,
+	test.sender.Start(test, digest, transfer.NewDisperser(transfer.Dispersal{
+		Host: test, TimeoutFactor: 1, Committee: test.state.Committee, IsConnected: test.sender.IsReachable,
 		GetReceiveRate: func(identity.PublicKey) host.Rate { return 1 }, Parts: parts,
 		Probe: wire.Message{Kind: wire.KindShardProbe},
 	}), announcements)
-	test.takeMessages(wire.KindShardDelivery)
-	return test
 }
 
 // runRelays lets all relays but stalled take their pieces for duration, and returns the relay of each piece.
@@ -162,5 +165,38 @@ func TestLinkThatIsFasterThanApprovedUsesNoRelays(t *testing.T) {
 	test.sendRate = host.InitialRate
 	if test.sender.IsUseful(test) {
 		t.Error("relays are used for a dispersal of 40 ms")
+	}
+}
+
+// Validator 0 is faulty, and acknowledges the queued batch before it has got anything.
+func TestQueuedBatchGoesDirectlyOnceKValidatorsHaveLostTheirShards(t *testing.T) {
+	test := startSender(time.Hour)
+	test.runRelays(3 * time.Second)
+	first, queued := wire.Digest{1}, wire.Digest{2}
+	test.startBatch(first)
+	test.startBatch(queued)
+	test.sender.HandleReply(0, &protocol.DeliveryReply{Subject: queued, Acknowledgement: &protocol.Acknowledgement{}})
+	for validator := range identity.ValidatorIndex(test.state.Layout.RowCount) {
+		for range 2 {
+			if !test.sender.IsUseful(test) {
+				t.Fatalf("the relays are given up before the last reply of validator %d", validator)
+			}
+			test.takeMessages(wire.KindShardDelivery)
+			test.Clock.RunFor(transfer.StallTimeout + tickInterval)
+			test.takeMessages(wire.KindShardDelivery)
+			test.sender.HandleReply(validator, &protocol.DeliveryReply{IsMissing: true})
+			if int(validator) == test.state.Layout.RowCount-1 {
+				break
+			}
+		}
+	}
+	test.takeMessages(wire.KindShardDelivery)
+	test.Clock.RunFor(tickInterval)
+	shards := test.takeMessages(wire.KindShardDelivery)
+	if len(shards) != 6 || len(shards[0].Body) == 0 || test.sender.IsUseful(test) {
+		t.Errorf("%d messages are sent, expected the shards of the queued batch for 6 validators", len(shards))
+	}
+	if slices.ContainsFunc(test.sent, func(message sentMessage) bool { return message.Kind == 0 }) {
+		t.Error("the validator that has acknowledged is sent an empty message")
 	}
 }

@@ -4,11 +4,23 @@ import (
 	"fmt"
 	"math/bits"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/normproof"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// CheckDelivery checks the sender, the members and the size of a delivery's header. It needs the roster.
+func (custodian *Custodian) CheckDelivery(from identity.GatewayIndex, delivery *protocol.ShardDelivery) error {
+	if named := delivery.Manifest.Commitment.Gateway; named != from {
+		return fmt.Errorf("batch names gateway %d, expected its sender %d", named, from)
+	}
+	if err := custodian.State.CheckBatchMembers(custodian.State.Roster, &delivery.Manifest); err != nil {
+		return err
+	}
+	return custodian.checkDeliverySize(delivery)
+}
 
 // checkDeliverySize bounds the fields that round.Context.CheckBatchMembers does not. A delivery whose parent is unknown
 // stays in memory without any other check.

@@ -29,16 +29,10 @@ func (custodian *Custodian) HandleShard(
 	if delivery == nil {
 		return nil
 	}
+	if err := custodian.CheckDelivery(from, delivery); err != nil {
+		return err
+	}
 	manifest := new(delivery.Manifest) // A pointer into delivery would keep its evidence in memory.
-	if manifest.Commitment.Gateway != from {
-		return fmt.Errorf("batch names gateway %d, expected its sender %d", manifest.Commitment.Gateway, from)
-	}
-	if err := state.CheckBatchMembers(state.Roster, manifest); err != nil {
-		return err
-	}
-	if err := custodian.checkDeliverySize(delivery); err != nil {
-		return err
-	}
 	subject := manifest.ComputeDigest(state.Domain)
 	custodian.Update() // A rejection that was just finalized returns its slot.
 	status := round.GetBatchStatus(state, subject, &manifest.Commitment)

@@ -102,3 +102,19 @@ func TestGeneratedSchedulesWithRelays(t *testing.T) {
 		t.Errorf("counts are %v, expected relayed and direct fragments", total)
 	}
 }
+
+// Round 1 proves the link's rate, so the gateway seals all batches of round 2 at once. A validator assembles only two
+// shards of a gateway at a time.
+func TestQueuedBatchesAllGoThroughRelays(t *testing.T) {
+	t.Parallel()
+	const batchCount = 4
+	schedule := newRelaySchedule()
+	schedule.RoundCount = 2
+	schedule.Settings.SubmitTimeout = membership.Duration(2 * relaySubmitTimeout)
+	schedule.Settings.MaxBatchSize = 1
+	schedule.Hospitals[relayedHospital].WorkstationCount = batchCount
+	result := runSchedule(t, schedule)
+	requireCount(t, result, "receipts", 2*(relayedHospital+batchCount))
+	requireCount(t, result, "relayed fragments", (2+batchCount)*relayPieceCount*5)
+	requireCount(t, result, "direct fragments", 0)
+}
