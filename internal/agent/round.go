@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -284,16 +283,14 @@ func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
 		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
 		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,
 	}
-	// Each collection frees a model-sized buffer just before another is allocated: first the previous trained file,
-	// then the previous model. See journal/workstation-agent.md.
-	runtime.GC()
+	work.freeBuffers() // The previous trained file
 	var err error
 	if task.model, err = work.round.GetModel(ctx); ctx.Err() != nil {
 		return nil, fmt.Errorf("%w before the model arrived", context.Cause(ctx))
 	} else if err != nil {
 		return nil, err
 	}
-	runtime.GC()
+	work.freeBuffers() // The previous model
 	if task.model, err = work.round.ExpandTies(task.model); err != nil {
 		return nil, err
 	}
