@@ -26,7 +26,7 @@ TENSOR_COUNT = 100
 ROW_FORMAT = "{:>9}  {:>11}  {:>6}  {:>8}  {:>10}  {:>12}  {:>12}  {:>13}  {:>14}"
 POLL_SECONDS = 0.005
 # The first limits follow the values. A larger step would repeat a round, in which no trainer would read the gate.
-VALUE_DEVIATION, STEP_DEVIATION = 0.05, 1e-4
+VALUE_DEVIATION, STEP_DEVIATION = 0.05, 5e-5
 
 
 def draw_tensor(element_count: int, deviation: float) -> fedledger.Array:
