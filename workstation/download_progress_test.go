@@ -29,7 +29,9 @@ func reportProgress(progress transport.Progress, progressTime, answerTime time.D
 
 // reportUnreadiness is behave at a gateway whose heartbeats say that it is not ready.
 func reportUnreadiness(behave behavior) behavior {
-	return func(ctx context.Context, request *protocol.Request, serve func() *protocol.Response) (*protocol.Response, error) {
+	return func(
+		ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+	) (*protocol.Response, error) {
 		transport.ReportHeartbeat(ctx, &transport.Heartbeat{IsUnready: true})
 		return behave(ctx, request, serve)
 	}

@@ -68,13 +68,16 @@ func (round *Round) newRemoteDownload() *remoteDownload {
 }
 
 // downloadRemoteModel is downloadModel at another hospital.
-func (round *Round) downloadRemoteModel(ctx context.Context, attempt *attempt, download *remoteDownload) ([]byte, error) {
+func (round *Round) downloadRemoteModel(
+	ctx context.Context, attempt *attempt, download *remoteDownload,
+) ([]byte, error) {
 	file, err := download.applySteps(ctx, attempt)
 	if file == nil && err == nil {
 		if base := round.findBaseModel(); base != nil {
 			return round.downloadModel(ctx, attempt, base)
 		}
-		file, err = download.fetchArtifact(ctx, attempt, round.opening.Model, round.opening.Manifest.GetFileSize(), false)
+		sizeBytes := round.opening.Manifest.GetFileSize()
+		file, err = download.fetchArtifact(ctx, attempt, round.opening.Model, sizeBytes, false)
 	}
 	if errors.Is(err, errMixedSources) {
 		return round.downloadRemoteModel(ctx, attempt, download)

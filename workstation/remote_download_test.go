@@ -32,8 +32,9 @@ func newRemoteFixture(t *testing.T, parameterCount int) *remoteFixture {
 	sums := make([]int32, parameterCount)
 	sums[0], sums[parameterCount-1] = 5, -7
 	step := protocol.ModelStep{
-		Encoding: model.Encoding{NormLimit: 1, MemberCount: 2}, Credited: model.Weight{SampleCount: 1, TotalSampleCount: 1},
-		Test: model.NewNormTest(9, 9, 1),
+		Encoding: model.Encoding{NormLimit: 1, MemberCount: 2},
+		Credited: model.Weight{SampleCount: 1, TotalSampleCount: 1},
+		Test:     model.NewNormTest(9, 9, 1),
 	}
 	fixture.base = base
 	fixture.aggregate = field.AsBytes(sums)
@@ -92,9 +93,13 @@ func TestWorkstationWithThePreviousModelGetsOnlyTheAggregateFromAnotherHospital(
 		adjust                       func(*remoteFixture)
 		aggregateStarts, modelStarts []int64
 	}{
-		"FedAvg":           {func(*remoteFixture) {}, []int64{0}, nil},
-		"another model":    {func(fixture *remoteFixture) { fixture.round.client.modelDigest[0] ^= 1 }, nil, []int64{0}},
-		"server optimizer": {func(fixture *remoteFixture) { fixture.round.opening.Steps[0].State[0] = 1 }, nil, []int64{0}},
+		"FedAvg": {func(*remoteFixture) {}, []int64{0}, nil},
+		"another model": {
+			func(fixture *remoteFixture) { fixture.round.client.modelDigest[0] ^= 1 }, nil, []int64{0},
+		},
+		"server optimizer": {
+			func(fixture *remoteFixture) { fixture.round.opening.Steps[0].State[0] = 1 }, nil, []int64{0},
+		},
 		"changed base": {
 			func(fixture *remoteFixture) { fixture.base[len(fixture.base)-5] = 1 }, []int64{0}, []int64{0},
 		},

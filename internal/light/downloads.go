@@ -62,7 +62,8 @@ func (downloads *downloads) requestArtifact(digest wire.Digest) *protocol.Refusa
 	if denialCount < light.context.Committee.GetThreshold() || digest == light.roles.view.Opening.Model {
 		return nil
 	}
-	return protocol.Refuse(protocol.RefusalUnavailable, "no model or aggregate with digest %v is retained", digest).Refusal
+	return protocol.Refuse(protocol.RefusalUnavailable,
+		"no model or aggregate with digest %v is retained", digest).Refusal
 }
 
 // update follows the requests of one update of the process.

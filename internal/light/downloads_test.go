@@ -164,7 +164,8 @@ func TestFaultySourceDelaysTheModelByAtMostOneTimeout(t *testing.T) {
 			if envelope.Message.Kind != wire.KindArtifact || envelope.From != 0 || len(envelope.Message.Body) == 0 {
 				return
 			}
-			if request := nodetest.Decode[artifact.Answer](envelope.Message.Header).Request; request.Number < 0 == fault.isIndex {
+			request := nodetest.Decode[artifact.Answer](envelope.Message.Header).Request
+			if isIndex := request.Number == artifact.IndexNumber; isIndex == fault.isIndex {
 				envelope.Delay = 0
 				fault.falsify(envelope)
 				faultCount++
@@ -183,7 +184,8 @@ func TestFaultySourceDelaysTheModelByAtMostOneTimeout(t *testing.T) {
 func TestStatusShowsTheBatchInTransit(t *testing.T) {
 	fixture := newDownloadFixture(t)
 	fixture.Intercept = func(envelope *nodetest.Envelope) {
-		envelope.IsDropped = envelope.From == memberIndex && envelope.To > 0 && envelope.Message.Kind.GetLane() == wire.LaneBulk
+		envelope.IsDropped = envelope.From == memberIndex && envelope.To > 0 &&
+			envelope.Message.Kind.GetLane() == wire.LaneBulk
 	}
 	fixture.CheckIn(fixture.Workstations...)
 	fixture.Mask(fixture.Workstations...)

@@ -26,7 +26,8 @@ func TestRangesOfAnArtifactEqualItsContent(t *testing.T) {
 		actual := make([]byte, request.End-request.Start, max(request.End, 16))
 		err := artifact.DecodePiece(actual, call(request).Body, request.IsPacked)
 		if err != nil || !bytes.Equal(actual, expected[request.Start:request.End]) {
-			t.Errorf("the range from %d to %d differs from the aggregate, with error %v", request.Start, request.End, err)
+			t.Errorf("the range from %d to %d differs from the aggregate, with error %v",
+				request.Start, request.End, err)
 		}
 	}
 	for _, request := range []protocol.Request{

@@ -35,7 +35,8 @@ func TestRemovedBootstrapPeerIsServedNothing(t *testing.T) {
 	restarted.BootstrapPeer = newBootstrapPeer(cluster.Validators[removedIndex])
 	restarted.Start()
 	cluster.Delivered = nil
-	cluster.Inject(removedIndex, 0, wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: result.AggregateDigest}))
+	cluster.Inject(removedIndex, 0,
+		wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: result.AggregateDigest}))
 	cluster.Inject(removedIndex, 0, wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}))
 	cluster.RunFor(30 * time.Second)
 	servedKinds := map[wire.Kind]int{}

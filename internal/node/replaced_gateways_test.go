@@ -48,7 +48,8 @@ func TestReplacedKeyOfAMemberReadsOnlyTheNextOpening(t *testing.T) {
 		requireAnswerCount(newQuery(wire.KindQuery, protocol.GetOpening, 2), 1)
 		requireAnswerCount(newQuery(wire.KindQuery, protocol.GetProvenEntries, 2), 0)
 		requireAnswerCount(newQuery(wire.KindQuery, protocol.GetArtifact, 2), 0)
-		requireAnswerCount(wire.NewMessage(wire.KindArtifactRequest, artifact.Request{Digest: cluster.Genesis.Model}), 0)
+		artifactRequest := artifact.Request{Digest: cluster.Genesis.Model}
+		requireAnswerCount(wire.NewMessage(wire.KindArtifactRequest, artifactRequest), 0)
 		requireAnswerCount(wire.NewMessage(wire.KindSnapshotRequest, catchup.SnapshotRequest{}), 0)
 		if endsRound {
 			cluster.RunRound(cluster.Workstations[:memberIndex]...)

@@ -112,8 +112,8 @@ type Request struct {
 	IsClipped bool `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
-	// IsPacked asks GetArtifact for the bytes from Start to End of an aggregate in the encoding of package rice. Without
-	// End, it returns the whole artifact unchanged.
+	// IsPacked asks GetArtifact for the bytes from Start to End of an aggregate in the encoding of package rice.
+	// Without End, it returns the whole artifact unchanged.
 	IsPacked bool `cbor:",omitempty"`
 	// KnownSizes asks GetOpening for the Prefixes of those sizes, which show whether the client's receipts still hold.
 	KnownSizes []int64 `cbor:",omitempty"`

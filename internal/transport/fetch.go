@@ -55,7 +55,7 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {
 			return
 		}
-		// A peer awaits one piece of a model at a time. Answers to the requests that it has repeated or withdrawn during the wait
+		// A peer awaits one piece at a time. Answers to the requests that it has repeated or withdrawn during the wait
 		// would renew the debt, and delay the one that it needs.
 		if answerKind == wire.KindArtifact && request.number != link.requestCounts[answerKind].Load() {
 			continue

@@ -68,7 +68,8 @@ func (mesh *Mesh) listMemberQueues() (holders []poolHolder) {
 			hasPiece := false
 			for _, entry := range link.queue.listEntries() {
 				// All honest members await a piece of the round's aggregate at once, however many they are.
-				if entry.message.Kind == wire.KindArtifact && !hasPiece && !entry.queuedAt.Before(*mesh.roundStart.Load()) {
+				isCurrent := !entry.queuedAt.Before(*mesh.roundStart.Load())
+				if entry.message.Kind == wire.KindArtifact && isCurrent && !hasPiece {
 					hasPiece = true
 					continue
 				}

@@ -38,7 +38,8 @@ func (source *backupSource) copyKeptBlob(blobName string, content io.Reader) (st
 func (archive *backupArchive) loadBlobList() error {
 	archive.blobs = map[string]io.ReaderAt{}
 	for _, file := range archive.File {
-		if name, isBlob := store.ParseBlobPath(strings.TrimPrefix(file.Name, dataPrefix)); isBlob && file.Method == zip.Store {
+		name, isBlob := store.ParseBlobPath(strings.TrimPrefix(file.Name, dataPrefix))
+		if isBlob && file.Method == zip.Store {
 			offset, err := file.DataOffset()
 			if err != nil {
 				return err

@@ -73,7 +73,8 @@ func TestIncrementalBackupsShareTheKeptTensors(t *testing.T) {
 	flipLastBit(t, copies[0])
 	_, err = VerifyBackup(t.Context(), saved.Path, false)
 	requireError(t, err, "retained models or aggregates are missing")
-	if contents, err := RestoreBackup(saved.Path, t.TempDir(), false); err != nil || contents.MissingArtifactCount != 1 {
+	contents, err := RestoreBackup(saved.Path, t.TempDir(), false)
+	if err != nil || contents.MissingArtifactCount != 1 {
 		t.Errorf("a restore lacks %d artifacts with error %v, expected 1", contents.MissingArtifactCount, err)
 	}
 

@@ -129,7 +129,7 @@ func (cache *Cache) Read(digest wire.Digest, use func(data []byte)) {
 	}
 	cache.host.Go(func() func() {
 		if data == nil {
-			data = cache.readBlobs(digest)
+			data = Load(cache.store, digest)
 		}
 		return func() {
 			if len(data) == 0 {
@@ -146,8 +146,9 @@ func (cache *Cache) Read(digest wire.Digest, use func(data []byte)) {
 	})
 }
 
-func (cache *Cache) readBlobs(digest wire.Digest) []byte {
-	if file := loadFile(cache.store, digest); file != nil {
+// Load returns the artifact with digest, or nil if it is absent or damaged. It is for use outside the event loop.
+func Load(blobs store.Store, digest wire.Digest) []byte {
+	if file := loadFile(blobs, digest); file != nil {
 		return file.readRange(0, file.getSize())
 	}
 	return nil
@@ -156,7 +157,7 @@ func (cache *Cache) readBlobs(digest wire.Digest) []byte {
 // ReadCopy is Read of a copy that use may modify.
 func (cache *Cache) ReadCopy(digest wire.Digest, use func(data []byte)) {
 	cache.host.Go(func() func() {
-		data := cache.readBlobs(digest)
+		data := Load(cache.store, digest)
 		return func() {
 			if data == nil {
 				cache.forgetArtifact(digest)

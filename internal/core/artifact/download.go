@@ -54,7 +54,7 @@ type assembly struct {
 	// getContent allocates outside the event loop. A worker writes only the range of the piece that it checks.
 	getContent func() []byte
 	isReceived []bool
-	// receivedBytes of the artifact have travelled as packedBytes.
+	// receivedBytes of the artifact have traveled as packedBytes.
 	receivedBytes, packedBytes int
 	// hasher has the first hashedCount pieces. It belongs to a worker while isHashing.
 	hasher      hash.Hash

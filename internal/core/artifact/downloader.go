@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -104,7 +105,9 @@ func SortByLinkRate(sources []identity.PublicKey, hospitals []membership.Hospita
 	for index := range hospitals {
 		scores[hospitals[index].Key] /= int64(hospitals[index].GetLinkMbitPerSecond())
 	}
-	slices.SortStableFunc(sources, func(left, right identity.PublicKey) int { return int(scores[left] - scores[right]) })
+	slices.SortStableFunc(sources, func(left, right identity.PublicKey) int {
+		return cmp.Compare(scores[left], scores[right])
+	})
 }
 
 // Update sends the requests that are due. It forgets the downloads that plan does not need.

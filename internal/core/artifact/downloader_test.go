@@ -131,7 +131,8 @@ func TestServerSendsNoPieceThatTheDiskHasChanged(t *testing.T) {
 		network.RunFor(time.Second)
 		disk.WriteBlob(GetBlobName(network.digest), []byte{^network.content[0]}, network.content[1:])
 	}
-	if expected := [][]byte{network.content[3*minPieceBytes:], nil, nil, nil}; !slices.EqualFunc(bodies, expected, bytes.Equal) {
+	expected := [][]byte{network.content[3*minPieceBytes:], nil, nil, nil}
+	if !slices.EqualFunc(bodies, expected, bytes.Equal) {
 		t.Errorf("%d answers differ from the last piece and 3 denials", len(bodies))
 	}
 }

@@ -99,7 +99,8 @@ func (fixture *storeFixture) requireContent(t *testing.T, expected []byte) {
 	fixture.RunFor(time.Second)
 	for _, isPacked := range []bool{false, true} {
 		start, end := getPieceRange(len(expected), 1)
-		compare(EncodePiece(expected[start:end], isPacked))(openFile(fixture.disk, digest).readPiece(len(expected), 1, isPacked))
+		actual := openFile(fixture.disk, digest).readPiece(len(expected), 1, isPacked)
+		compare(EncodePiece(expected[start:end], isPacked))(actual)
 	}
 }
 
@@ -156,7 +157,8 @@ func TestAggregateIsStoredPacked(t *testing.T) {
 // FuzzStoredFile covers the reads that no checksum precedes.
 func FuzzStoredFile(f *testing.F) {
 	for _, isPacked := range []bool{false, true} {
-		f.Add(wire.Encode(layout{IsPacked: isPacked, Extents: []extent{{SizeBytes: 8, StoredBytes: 9}}}), make([]byte, 9))
+		stored := layout{IsPacked: isPacked, Extents: []extent{{SizeBytes: 8, StoredBytes: 9}}}
+		f.Add(wire.Encode(stored), make([]byte, 9))
 	}
 	f.Fuzz(func(t *testing.T, encoding, data []byte) {
 		disk := memorystore.New()

@@ -28,7 +28,8 @@ func (downloader *Downloader) ListTransfers() (transfers []protocol.TransferProg
 			progress.Subject = protocol.TransferAggregate
 		}
 		if assembly.receivedBytes > 0 {
-			progress.TotalBytes = int(float64(assembly.packedBytes) / float64(assembly.receivedBytes) * float64(assembly.sizeBytes))
+			ratio := float64(assembly.packedBytes) / float64(assembly.receivedBytes)
+			progress.TotalBytes = int(ratio * float64(assembly.sizeBytes))
 		}
 		transfers = append(transfers, progress)
 	}

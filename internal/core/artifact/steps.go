@@ -77,7 +77,8 @@ func (downloader *Downloader) findRoute(index int, needsModel, needsState bool) 
 	}
 	hasState := step.BaseState != wire.Digest{}
 	derived := downloader.routeDirectly(step.Optimizer, step.Base, step.BaseState, true, hasState)
-	if index > 0 && plan.Steps[index-1].Model == step.Base && (!hasState || plan.Steps[index-1].State == step.BaseState) {
+	if index > 0 && plan.Steps[index-1].Model == step.Base &&
+		(!hasState || plan.Steps[index-1].State == step.BaseState) {
 		derived = downloader.findRoute(index-1, true, hasState)
 	}
 	if derived.firstStep == nil {
@@ -98,7 +99,8 @@ func (downloader *Downloader) routeDirectly(
 		direct = downloader.routeDownload(modelDigest, downloader.getFileSize())
 	}
 	if needsState {
-		direct = direct.concat(downloader.routeDownload(stateDigest, optimizer.GetStateSize(manifest.CountParameters())))
+		stateBytes := optimizer.GetStateSize(manifest.CountParameters())
+		direct = direct.concat(downloader.routeDownload(stateDigest, stateBytes))
 	}
 	return direct
 }

@@ -24,7 +24,8 @@ func (request *Request) answerArtifact() {
 		return
 	}
 	if !request.isRangeValid() {
-		request.Refuse(protocol.RefusalInvalid, "start is %d and end is %d, expected 1 to %d bytes from a multiple of 4",
+		request.Refuse(protocol.RefusalInvalid,
+			"start is %d and end is %d, expected 1 to %d bytes from a multiple of 4",
 			request.Start, request.End, protocol.MaxArtifactRangeBytes)
 		return
 	}

@@ -64,7 +64,7 @@ func (service *Service) MayPeerHoldArtifact(digest wire.Digest, holders []identi
 func (service *Service) ServeArtifact(from identity.PublicKey, request artifact.Request, isLight bool) {
 	digest := request.Digest
 	denial := artifact.Answer{Request: request, IsUnknown: !slices.Contains(service.GetState().ListArtifacts(), digest)}
-	if service.Artifacts.Has(digest) && !(isLight && denial.IsUnknown) {
+	if service.Artifacts.Has(digest) && (!isLight || !denial.IsUnknown) {
 		service.artifactServer.Serve(from, request)
 		return
 	}

@@ -27,27 +27,51 @@ type LogCopy struct {
 }
 
 // auditValidators waits until all rounds and faults have ended. It ends the run once every honest validator has
-// served the whole log, its checkpoint and the retained artifacts, and has deleted the shares of ended rounds.
+// served the whole log, its checkpoint and the retained artifacts, and has deleted the shares of ended rounds, and
+// every correct member has served the current model.
 func (world *world) auditValidators(auditor *actor) {
 	for uint64(len(world.history.rounds)) <= world.history.getLastRound() || world.pendingFaultCount > 0 ||
 		slices.ContainsFunc(world.workstations, func(workstation *workstation) bool { return !workstation.isDone }) {
 		auditor.sleep(auditInterval)
 	}
 	remainingCount := 0
-	for _, target := range world.validators {
-		if !target.hospital.isHonest() || target.hospital.IsDown ||
-			world.history.getCurrentCommittee().FindIndex(target.key.GetPublicKey()) < 0 {
-			continue
-		}
+	startAudit := func(target *validator, audit func(*actor, *validator) bool) {
 		remainingCount++
 		world.startActor(func(reader *actor) {
-			for !reader.auditValidator(target) {
+			for !audit(reader, target) {
 				reader.sleep(auditInterval)
 			}
 			remainingCount--
 			world.isFinished = remainingCount == 0
 		})
 	}
+	for _, target := range world.validators {
+		if target.hospital.isHonest() && !target.hospital.IsDown &&
+			world.history.getCurrentCommittee().FindIndex(target.key.GetPublicKey()) >= 0 {
+			startAudit(target, (*actor).auditValidator)
+		}
+	}
+	for _, target := range world.standbys {
+		if target.isMember() && target.hospital.isCorrect() {
+			startAudit(target, (*actor).auditMember)
+		}
+	}
+}
+
+// auditMember reports whether the gateway target serves the current model. It fails the run on a wrong one.
+func (actor *actor) auditMember(target *validator) bool {
+	opened := actor.connect(&client{key: target.key, home: target, trust: actor.newTrust()}, target, pinnedTimeout)
+	defer opened.close()
+	digest := actor.history.getCurrentRound().opening.ModelDigest
+	response := opened.call(protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}, nil)
+	if response.Refusal != nil {
+		return false
+	}
+	if !bytes.Equal(response.Body, actor.history.artifacts[digest]) {
+		actor.fail("member gateway %d serves wrong bytes for model %v", target.index, digest)
+	}
+	actor.count("models served by members")
+	return true
 }
 
 // auditValidator reports whether target has caught up. It fails the run on a wrong answer.

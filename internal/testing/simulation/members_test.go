@@ -16,7 +16,7 @@ func TestGeneratedMemberSchedules(t *testing.T) {
 	}
 	workerCount := min(runtime.GOMAXPROCS(0), 8)
 	counts := simulation.Sweep(simulation.GenerateMemberSchedule, 1, seedCount, []int{4}, workerCount, report)
-	for _, incident := range []string{"promised credits of members", "floods by members"} {
+	for _, incident := range []string{"promised credits of members", "floods by members", "models served by members"} {
 		if counts[incident] == 0 {
 			t.Errorf("%d schedules had no %s", counts["schedules"], incident)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
@@ -13,6 +14,7 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -226,7 +228,11 @@ func (process *process) checkPayload(payload *protocol.Payload) {
 				process.index, payload.Round)
 		}
 		for _, digest := range []wire.Digest{result.Aggregate, result.Model} {
-			process.requireSyncedBlob("a result", func(blob []byte) bool { return wire.HashBytes(blob) == digest })
+			process.requireSyncedBlob("a result", func(blob []byte) bool {
+				disk := memorystore.New()
+				disk.WriteBlob(artifact.GetBlobName(digest), blob)
+				return wire.HashBytes(artifact.Load(disk, digest)) == digest
+			})
 		}
 	}
 }
