@@ -18,6 +18,7 @@ type RunClock struct {
 	changedAt    time.Time
 	starvedTime  time.Duration
 	starvedShare float64
+	isSaturated  bool
 }
 
 // SetSlowdown makes the clock slowdown times slower than the wall clock from now on, within 1 and MaxSlowdown.
@@ -26,6 +27,12 @@ func (clock *RunClock) SetSlowdown(now time.Time, slowdown float64) {
 	clock.changedAt = now
 	clock.starvedShare = 1 - 1/min(max(slowdown, 1), MaxSlowdown)
 }
+
+// SetMachineSaturated sets the result of IsMachineSaturated.
+func (clock *RunClock) SetMachineSaturated(isSaturated bool) { clock.isSaturated = isSaturated }
+
+// IsMachineSaturated reports whether any further work of the process would delay that of others on its cores.
+func (clock *RunClock) IsMachineSaturated() bool { return clock != nil && clock.isSaturated }
 
 // GetStarvedTime returns how far the clock is behind the wall clock at now, which must not precede the last change.
 func (clock *RunClock) GetStarvedTime(now time.Time) time.Duration {

@@ -18,6 +18,8 @@ const (
 	// From severeSlowdown on, heartbeats may be late. The state lasts severeHoldTime, because the samples are late too.
 	severeSlowdown = 4
 	severeHoldTime = 10 * time.Second
+	// On a saturated machine, the threads wait saturatedWaitFactor times as long as they run, and half of the time.
+	saturatedWaitFactor = 8
 )
 
 // SchedulerTimes holds the time that all threads of the process have run, and have waited for a CPU.
@@ -76,7 +78,11 @@ func (monitor *starvationMonitor) sampleTimes(loop *eventLoop, readTimes func() 
 		if slowdown >= severeSlowdown {
 			monitor.severeAt.Store(&now)
 		}
-		loop.post(classUrgent, func() { monitor.clock.SetSlowdown(time.Now(), slowdown) })
+		isSaturated := added.Waiting > max(saturatedWaitFactor*added.Running, now.Sub(previousAt)/2)
+		loop.post(classUrgent, func() {
+			monitor.clock.SetSlowdown(time.Now(), slowdown)
+			monitor.clock.SetMachineSaturated(isSaturated)
+		})
 		previous, previousAt = current, now
 	}
 }

@@ -41,7 +41,7 @@ func (certifier *certifier) certifyBundle(sealed *bundle) {
 	case isRefused && certifier.Host.Now().Sub(outgoing.startedAt) > certifier.TimeoutFactor.Scale(responseTimeout):
 		refusal := refuseAsUnavailable("%d validators refused the gateway's delivery: %s", len(refusals), refusals[0])
 		certifier.abandonBundle(sealed, refusal)
-	case len(acknowledgements) >= quorum:
+	case len(acknowledgements) >= quorum && !certifier.awaitSharedBlock(outgoing):
 		sealed.content.updateCertificate(acknowledgements)
 	}
 }

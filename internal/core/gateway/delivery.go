@@ -30,6 +30,8 @@ type delivery struct {
 	disperser     *transfer.Disperser
 
 	startedAt, finalizedAt time.Time
+	// heldUntil is on the wall clock. It is zero unless the certificate has waited for a shared block.
+	heldUntil time.Time
 	// belowQuorumAt is since when too few validators may acknowledge, or zero.
 	belowQuorumAt time.Time
 	// isVerifying is set while a worker checks acknowledgements.

@@ -115,7 +115,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	limit := max(1, sealer.slots.getSlotLimit(sealer.getAccount(hospital)))
 	freeSlotCount := sealer.slots.countFreeSlots(hospital)
 	rule := sealingRule{
-		origin: sealer.createdAt,
+		origin: sealer.view.getOrigin(),
 		// At this interval, the slots last for the whole phase.
 		interval:      max(minSealInterval, deadline.Sub(start)/time.Duration(limit)),
 		slotTime:      graceEnd.Sub(start) / time.Duration(limit),
@@ -125,6 +125,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		freeSlotCount: freeSlotCount,
 		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital, freeSlotCount),
 	}
+	rule.interval *= sealer.getIntervalFactor()
 	if !sealer.isRemote(hospital) {
 		validatorCount := len(sealer.Round.Committee.Keys)
 		membersPerValidator := float64(len(sealer.Round.Membership.Hospitals)-validatorCount) / float64(validatorCount)

@@ -16,13 +16,17 @@ import (
 // longest backoff.
 const arrivalTimeout = 2 * time.Second
 
+// On a saturated machine, certificates leave at intervals that grow with the number of validators.
+const blockIntervalPerValidator, maxBlockInterval = 125 * time.Millisecond, 4 * time.Second
+
 // runClockView is the Timer and the Peers of a Config, with their times on the run clock.
 type runClockView struct {
 	Timer
 	Peers
 	wallHost host.Host
 	clock    *host.RunClock
-	// initialOffset is the result of getOffset at the gateway's creation.
+	// createdAt is on the wall clock, and initialOffset is the result of getOffset then.
+	createdAt     time.Time
 	initialOffset time.Duration
 	// dueAt is zero until the phase is due. extensionEnd is then later by the starved time of the phase.
 	dueAt, extensionEnd time.Time
@@ -31,6 +35,7 @@ type runClockView struct {
 // applyRunClock returns config on the run clock, and the view that is its Timer and its Peers.
 func applyRunClock(config Config) (Config, *runClockView) {
 	view := &runClockView{Timer: config.Timer, Peers: config.Peers, wallHost: config.Host, clock: config.RunClock}
+	view.createdAt = config.Host.Now()
 	view.initialOffset = view.getOffset()
 	requestUpdate := config.RequestUpdate
 	config.RequestUpdate = func(delay time.Duration) { requestUpdate(view.clock.ComputeWallDelay(delay)) }
@@ -44,6 +49,10 @@ func applyRunClock(config Config) (Config, *runClockView) {
 func (view *runClockView) getOffset() time.Duration {
 	return -view.clock.GetStarvedTime(view.wallHost.Now())
 }
+
+// getOrigin returns the gateway's creation as if the wall clock had measured the time since. Intervals from it end
+// together at all gateways, whose run clocks differ.
+func (view *runClockView) getOrigin() time.Time { return view.createdAt.Add(view.getOffset()) }
 
 func (view *runClockView) GetWindow() (start, deadline time.Time) {
 	offset := view.getOffset()
@@ -82,4 +91,31 @@ func (environment *environment) isDeadlineExtended() bool {
 func (gateway *Gateway) expectsDelayedSubmissions() bool {
 	lastArrivalAt := getLater(gateway.sealer.createdAt, gateway.submissions.histories[gateway.Hospital].lastRequestAt)
 	return gateway.isDeadlineExtended() && gateway.Host.Now().Sub(lastArrivalAt) < arrivalTimeout
+}
+
+// awaitSharedBlock reports whether the certificate of outgoing waits for a time that all gateways have in common. A
+// block costs n² messages, and a ledger that orders each certificate alone takes the CPU from the work that would fill
+// its blocks. The wait ends as soon as the machine has a free core.
+func (certifier *certifier) awaitSharedBlock(outgoing *delivery) bool {
+	view := certifier.view
+	if !view.clock.IsMachineSaturated() || certifier.isDue() {
+		return false
+	}
+	now := view.wallHost.Now()
+	if outgoing.heldUntil.IsZero() {
+		validatorCount := time.Duration(len(certifier.Round.Committee.Keys))
+		interval := min(validatorCount*blockIntervalPerValidator, maxBlockInterval)
+		outgoing.heldUntil = now.Truncate(interval).Add(interval)
+	}
+	return now.Before(outgoing.heldUntil)
+}
+
+// getIntervalFactor lengthens the sealing interval on a saturated machine, because each bundle costs every validator a
+// verification, a sync and a certificate.
+func (sealer *sealer) getIntervalFactor() time.Duration {
+	if !sealer.view.clock.IsMachineSaturated() {
+		return 1
+	}
+	const validatorsPerStep, maxFactor = 10, 4
+	return time.Duration(min(1+len(sealer.Round.Committee.Keys)/validatorsPerStep, maxFactor))
 }

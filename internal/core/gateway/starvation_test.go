@@ -114,3 +114,30 @@ func TestStarvedLedgerRepeatsNothing(t *testing.T) {
 		t.Errorf("the ledger sent %d inventories and pings, expected none", repeatedCount)
 	}
 }
+
+func TestCertificatesShareBlocksOnlyWhileTheMachineIsSaturated(t *testing.T) {
+	const validatorCount = 10
+	cluster := nodetest.NewCluster(t, validatorCount, 1)
+	for _, member := range cluster.Workstations {
+		member.Prepare(member.Home)
+	}
+	cluster.SetMachineSaturated(true)
+	startHeight := cluster.Validators[0].Node.GetStatus().Height
+	early, last := cluster.Workstations[:validatorCount-2], cluster.Workstations[validatorCount-1]
+	for _, member := range early {
+		member.StartCheckIn(member.Home)
+		cluster.RunFor(150 * time.Millisecond)
+	}
+	cluster.RequireSuccess(early...)
+	// Each commit takes two blocks.
+	if blockCount := cluster.Validators[0].Node.GetStatus().Height - startHeight; blockCount > uint64(len(early)) {
+		t.Errorf("%d certificates took %d blocks, expected at most one each", len(early), blockCount)
+	}
+	last.StartCheckIn(last.Home)
+	cluster.RunFor(100 * time.Millisecond)
+	cluster.SetMachineSaturated(false)
+	cluster.RunFor(400 * time.Millisecond)
+	if last.Response == nil {
+		t.Error("a certificate still waits 400ms after the end of the saturation")
+	}
+}

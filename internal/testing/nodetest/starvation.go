@@ -7,3 +7,10 @@ func (cluster *Cluster) SetSlowdown(slowdown float64) {
 		validator.runClock.SetSlowdown(cluster.GetTime().Add(validator.ClockOffset), slowdown)
 	}
 }
+
+// SetMachineSaturated tells each validator whether it shares saturated cores with other processes.
+func (cluster *Cluster) SetMachineSaturated(isSaturated bool) {
+	for _, validator := range cluster.Validators {
+		validator.runClock.SetMachineSaturated(isSaturated)
+	}
+}
