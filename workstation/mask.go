@@ -76,7 +76,8 @@ func (round *Round) ListNormLimits(global []byte) (map[string]float64, error) {
 
 // MaskEncoded is Mask for an update that is already encoded. It needs no model and clips nothing. fill
 // receives GetParameterCount zeros, writes values whose L2 norm is at most Roster.NormBudget, and must not keep the
-// slice.
+// slice. With update_bits=15 each value has a limit too, which is at least Roster.EncodedLimit, and validators rotate
+// the sum back before they apply it.
 func (round *Round) MaskEncoded(fill func(encoded []int32)) (*Update, error) {
 	return round.maskBuffer(func(encoded []int32, _ model.Weight) error {
 		clear(encoded)
