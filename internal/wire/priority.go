@@ -13,8 +13,8 @@ const (
 	PriorityDefault
 	// PriorityRound is for the data that the close of a round needs.
 	PriorityRound
-	// PrioritySpare is for the parts of a delivery that its certificate does not need. A validator that lacks one has no
-	// shard sum, and the sums of the others are useless until k+f have one.
+	// PrioritySpare is for the parts of a delivery that its certificate does not need. A validator that lacks one has
+	// no shard sum, and the sums of the others are useless until k+f have one.
 	PrioritySpare
 	// PriorityQuorum is for the parts of a delivery that its certificate needs.
 	PriorityQuorum

@@ -108,6 +108,10 @@ func (bucket *bucket) recordArrival(peer *Peer, account *account, previous, arri
 		bucket.estimator.peakThroughput = max(bucket.estimator.peakThroughput, proven)
 		return
 	}
+	// Such a queue is that of the receivers, and the low throughput says nothing about the own link.
+	if added.isReceiverLimited {
+		added.queue = min(added.queue, targetQueue)
+	}
 	// A change of the rate shows once each validator has had a chunk, and a round trip has passed.
 	turnTime := bucket.getCapacity().ComputeTime(bucket.link.validatorCount * bucket.getChunkSize())
 	bucket.estimator.addSample(now, added, 2*max(turnTime, sampleTime+roundTripTime))

@@ -36,9 +36,12 @@ type estimator struct {
 	expiresAt time.Time
 	// probeGain doubles with each sample that uses the rate without building a queue. It finds a much faster link.
 	probeGain host.Rate
-	// position bytes had arrived at positionAt.
+	// position bytes had arrived at positionAt. minQueue is the shortest wait of a chunk since then.
 	position   int
 	positionAt time.Time
+	minQueue   time.Duration
+	// unsampledGain is the part of capacity that recordPosition has added since the last sample.
+	unsampledGain host.Rate
 }
 
 func newEstimator() estimator {
@@ -65,6 +68,7 @@ func (estimator *estimator) setApprovedRate(rate host.Rate) {
 	if !estimator.isMeasured && rate > 0 {
 		estimator.approved.level = rate
 		estimator.capacity = rate
+		estimator.unsampledGain = 0
 		estimator.floor = newFloor(rate)
 	}
 }
@@ -79,6 +83,7 @@ func (estimator *estimator) getRate(now time.Time) host.Rate {
 // addSample spreads the correction of the queue over reactionTime, so that its effect shows before it overshoots.
 func (estimator *estimator) addSample(now time.Time, added sample, reactionTime time.Duration) {
 	estimator.peakThroughput = max(estimator.peakThroughput, added.throughput)
+	estimator.unsampledGain = 0
 	if now.Sub(estimator.expiresAt) > idleTime {
 		estimator.floor.surplus = 0 // The other traffic may have ended.
 	}
@@ -118,25 +123,32 @@ func (estimator *estimator) forgetIdleGain(now time.Time) {
 	if estimator.queuedCapacity > 0 && now.Sub(estimator.expiresAt) > idleTime {
 		if estimator.queuedCapacity < usedFactor*estimator.capacity {
 			estimator.capacity = estimator.queuedCapacity
+			estimator.unsampledGain = 0
 		}
 		estimator.queuedCapacity = 0
 	}
 }
 
 // recordPosition raises the capacity of a downlink that delivers all of it while too few validators send for a sample.
-// Faulty peers cannot deliver more than the link carries.
-func (estimator *estimator) recordPosition(now time.Time, position int) {
+// Faulty peers cannot deliver more than the link carries. A queue that delays every chunk takes that gain back.
+func (estimator *estimator) recordPosition(now time.Time, position int, queue time.Duration) {
+	estimator.minQueue = min(estimator.minQueue, queue)
 	elapsed := now.Sub(estimator.positionAt)
 	if elapsed < memoryTime {
 		return
 	}
-	capacity := estimator.getCapacity()
 	if now.After(estimator.expiresAt) {
-		throughput := host.Rate(float64(position-estimator.position) / elapsed.Seconds())
-		estimator.capacity = max(estimator.capacity, min(throughput, capacity)*2/(1+usedFactor))
+		throughput := min(host.Rate(float64(position-estimator.position)/elapsed.Seconds()), estimator.getCapacity())
+		gain := max(throughput*2/(1+usedFactor)-estimator.capacity, 0)
+		if estimator.minQueue > targetQueue {
+			gain = -min(estimator.unsampledGain, (1-usedFactor)*estimator.capacity)
+		}
+		estimator.capacity += gain
+		estimator.unsampledGain += gain
 	}
 	estimator.position = position
 	estimator.positionAt = now
+	estimator.minQueue = queue
 }
 
 // assumeSymmetry gives an uplink the floor of its downlink until it falls short of that. The check-ins measure only the

@@ -280,3 +280,36 @@ func TestFirstBatchFollowsTheRateOfTheFirstCheckIn(t *testing.T) {
 		}
 	})
 }
+
+// Members have no say in the rates, so their shards give no sample.
+func TestDownlinkThatMembersFillKeepsAShortQueue(t *testing.T) {
+	network := newNetwork(41, 40*mbit, pacing.Limits{})
+	network.local.Link.SetApprovedRate(0.9 * 40 * mbit)
+	for _, member := range network.peers {
+		member.IsValidator = false
+	}
+	network.fillLink(downlink, network.peers, wire.PriorityQuorum)
+	network.requireFullLinkWithShortQueue(t, downlink, shortQueue)
+}
+
+func TestFullDownlinksOfThePeersDoNotLowerTheUplink(t *testing.T) {
+	network := newNetwork(16, 40*mbit, pacing.Limits{})
+	network.local.Link.SetApprovedRate(0.9 * 40 * mbit)
+	otherConfig := network.peers[0].Config
+	otherConfig.Site = ratednet.NewSite(0)
+	other := ratednet.NewEndpoint(otherConfig)
+	for index, peer := range network.peers {
+		config := peer.Config
+		config.Limits.LinkRate = mbit
+		config.Site.Downlink.BytesPerSecond = 40 * mbit
+		config.Site.Downlink.DrawJitter = func() time.Duration { return min(network.Elapsed/10, time.Second/4) }
+		network.peers[index] = ratednet.NewEndpoint(config)
+		network.sendEndlessly(other, network.peers[index], wire.KindShardDelivery, wire.PriorityQuorum)
+	}
+	network.RunFor(time.Second / 5)
+	network.fillLink(uplink, network.peers, wire.PriorityQuorum)
+	network.RunFor(20 * time.Second)
+	if actual := network.getRate(uplink); actual < 0.9*40*mbit {
+		t.Errorf("the rate is %.0f bytes a second, expected the approved one", actual)
+	}
+}

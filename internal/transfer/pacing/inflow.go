@@ -23,6 +23,8 @@ type Grant struct {
 	PrefixBytes int
 	// Arrival is that of the latest chunk.
 	Arrival Arrival
+	// IsDownlinkFull states that the grants wait for the receiver's tokens, and not for the sender's data.
+	IsDownlinkFull bool
 }
 
 // Inflow grants the messages of one incoming connection, one at a time. It cannot stop a peer that ignores its grants,
@@ -36,6 +38,7 @@ type Inflow struct {
 	receivedBytes int
 	// reported has the sender's Position, and lastArrival the receiver's.
 	reported, lastArrival Arrival
+	meter                 queueMeter
 }
 
 // NewInflow returns a flow whose grants onGrant must pass to the sender. The first follows at once.
@@ -77,7 +80,7 @@ func (inflow *Inflow) sendGrant() {
 	peer.statedPrefixBytes = peer.link.getPrefixSize()
 	inflow.onGrant(Grant{
 		Sequence: inflow.sequence, GrantedBytes: inflow.admittedBytes, PrefixBytes: peer.statedPrefixBytes,
-		Arrival: inflow.reported,
+		Arrival: inflow.reported, IsDownlinkFull: peer.link.downlink.isFull,
 	})
 }
 
@@ -141,7 +144,8 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 	inflow.peer.receivedBytes[inflow.kind] += chunk.SizeBytes
 	inflow.admittedBytes = max(inflow.admittedBytes, inflow.receivedBytes)
 
-	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: link.clock.Now().UnixNano()}
+	now := link.clock.Now()
+	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: now.UnixNano()}
 	// A sender's socket takes a short message whole, so it does not measure the uplink.
 	isLong := inflow.sizeBytes > minWindowBytes
 	if isLong {
@@ -150,7 +154,8 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 	arrival.Stamp.Position = position
 	link.downlink.recordArrival(inflow.peer, inflow.account, inflow.lastArrival, arrival)
 	inflow.lastArrival = arrival
-	link.downlink.estimator.recordPosition(link.clock.Now(), position)
+	inflow.meter.recordTransit(now, arrival)
+	link.downlink.estimator.recordPosition(now, position, inflow.meter.queue)
 	// Until the whole message is granted, the arrival is reported with the next grant.
 	if isLong && inflow.admittedBytes == inflow.sizeBytes {
 		inflow.sendGrant()

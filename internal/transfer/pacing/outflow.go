@@ -103,6 +103,10 @@ func (outflow *Outflow) HandleGrant(grant Grant) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	outflow.peer.prefixBytes = max(grant.PrefixBytes, 1) // The offer leaves with the first chunk.
+	outflow.account.path.grantCount++
+	if grant.IsDownlinkFull && outflow.admittedBytes == outflow.grantedBytes {
+		outflow.account.path.awaitedCount++
+	}
 	if grant.Arrival != outflow.lastArrival {
 		link.uplink.recordArrival(outflow.peer, outflow.account, outflow.lastArrival, grant.Arrival)
 		outflow.lastArrival = grant.Arrival

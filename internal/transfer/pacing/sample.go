@@ -31,6 +31,8 @@ type sample struct {
 	duration   time.Duration
 	// queue is the delay that lasted throughout the sample.
 	queue time.Duration
+	// isReceiverLimited reports that three quarters of the paths of an uplink have waited for their receivers.
+	isReceiverLimited bool
 }
 
 func (added sample) isQueued() bool { return added.queue > 2*targetQueue }
@@ -45,14 +47,31 @@ type path struct {
 	// sizeBytes have passed the link in duration, between chunks of the open sample.
 	sizeBytes int
 	duration  time.Duration
-	// A transit time includes the offset between the two clocks. transit is the latest, and baseTransit the least.
-	transit, baseTransit time.Duration
+	// Of the grantCount grants in the open sample, awaitedCount had waited for the receiver alone.
+	grantCount, awaitedCount int
+	queueMeter
+}
+
+// queueMeter measures how long the chunks of one peer wait in queues.
+type queueMeter struct {
+	// baseTransit is the least transit time. It includes the offset between the two clocks.
+	baseTransit, queue time.Duration
 	// recordedAt is zero before the first arrival.
 	recordedAt time.Time
 }
 
 func (measured *path) getThroughput() host.Rate {
 	return host.Rate(float64(measured.sizeBytes) / measured.duration.Seconds())
+}
+
+func (meter *queueMeter) recordTransit(now time.Time, arrival Arrival) {
+	transit := time.Duration(arrival.ArrivedAt - arrival.Stamp.SentAt)
+	if meter.recordedAt.IsZero() {
+		meter.baseTransit = transit
+	}
+	meter.baseTransit = min(meter.baseTransit+now.Sub(meter.recordedAt)/driftDivisor, transit)
+	meter.queue = max(transit-meter.baseTransit, 0)
+	meter.recordedAt = now
 }
 
 // sampler combines the paths of one direction, so that f of them cannot move a sample.
@@ -64,19 +83,13 @@ type sampler struct {
 
 // recordArrival takes the arrival that follows previous on a connection of measured.
 func (sampler *sampler) recordArrival(now time.Time, measured *path, previous, arrival Arrival) {
-	transit := time.Duration(arrival.ArrivedAt - arrival.Stamp.SentAt)
-	if measured.recordedAt.IsZero() {
-		measured.baseTransit = transit
-	}
-	measured.baseTransit = min(measured.baseTransit+now.Sub(measured.recordedAt)/driftDivisor, transit)
-	measured.recordedAt = now
+	measured.recordTransit(now, arrival)
 	if arrival.Sequence != previous.Sequence {
 		return // The link may have been idle between two messages.
 	}
 	if measured.duration == 0 {
 		sampler.paths = append(sampler.paths, measured)
 	}
-	measured.transit = transit
 	measured.sizeBytes += arrival.Stamp.Position - previous.Stamp.Position
 	// Forged times must not wrap duration to 0, which would list the path again.
 	interval := min(max(time.Duration(arrival.ArrivedAt-previous.ArrivedAt), 1), time.Hour)
@@ -93,7 +106,7 @@ func (sampler *sampler) closeSample(now time.Time, validatorCount int) (closed s
 		return sample{}, false
 	}
 	for _, measured := range sampler.paths {
-		*measured = path{baseTransit: measured.baseTransit, recordedAt: measured.recordedAt}
+		*measured = path{queueMeter: measured.queueMeter}
 	}
 	sampler.paths = sampler.paths[:0]
 	sampler.openedAt = now
@@ -121,10 +134,14 @@ func (sampler *sampler) computeProvenThroughput(faultLimit int) host.Rate {
 func computeMedian(paths []*path, faultLimit int) (median sample, isDecided bool) {
 	var throughputs []host.Rate
 	var durations, queues []time.Duration
+	limitedCount := 0
 	for _, measured := range paths {
 		throughputs = append(throughputs, measured.getThroughput())
 		durations = append(durations, measured.duration)
-		queues = append(queues, max(measured.transit-measured.baseTransit, 0))
+		queues = append(queues, measured.queue)
+		if 2*measured.awaitedCount > measured.grantCount {
+			limitedCount++
+		}
 	}
 	slices.Sort(throughputs)
 	slices.Sort(durations)
@@ -137,5 +154,7 @@ func computeMedian(paths []*path, faultLimit int) (median sample, isDecided bool
 	queue := max(queues[middle/4], queues[middle]-targetQueue)
 	// A lower rate would delay the samples that raise it again by minutes.
 	throughput := max(throughputs[middle], MinChunkBytes/host.Rate(sampleTime.Seconds()))
-	return sample{throughput: throughput, duration: durations[middle], queue: queue}, isDecided
+	median = sample{throughput: throughput, duration: durations[middle], queue: queue}
+	median.isReceiverLimited = 4*limitedCount >= 3*len(paths)
+	return median, isDecided
 }
