@@ -22,7 +22,8 @@ const (
 	blockLength  = 256
 	paddingBytes = 8
 	// maxBlockBytes follows from k ≤ 31, and from quotients that average at most 2.
-	maxBlockBytes = 1 + blockLength*(31+3)/8
+	maxBlockBytes        = 1 + blockLength*(31+3)/8
+	maxQuotientWordCount = 4 * blockLength / 64
 )
 
 var errTruncated = errors.New("the data ends within the block")
@@ -71,29 +72,41 @@ func encodeBlock(output *[maxBlockBytes + paddingBytes]byte, values []int32) (si
 	// A further bit of the remainders would cost more than it saves of the quotients.
 	remainderBits := uint(bits.Len64((sum-1)/uint64(2*len(values)))) % 32
 	output[0] = byte(remainderBits + 1)
+	quotientStart := 1 + writeRemainders(output[1:], unsigned, remainderBits)
+	return quotientStart + writeQuotients(output[quotientStart:], unsigned, remainderBits)
+}
+
+// writeRemainders, writeQuotients and their readers are separate loops, so that each keeps its state in registers.
+func writeRemainders(output []byte, values []uint32, remainderBits uint) (sizeBytes int) {
 	var word uint64
-	bitIndex := uint(8)
-	for _, value := range unsigned {
-		word |= uint64(value&(1<<remainderBits-1)) << (bitIndex % 8)
-		binary.LittleEndian.PutUint64(output[bitIndex/8:], word)
-		// Only the incomplete byte stays in word.
-		word >>= (bitIndex%8 + remainderBits) & 56
-		bitIndex += remainderBits
-	}
-	quotients := output[(bitIndex+7)/8:]
-	clear(quotients[:3*blockLength/8])
-	bitIndex = 0
-	word = 0
-	for _, value := range unsigned {
-		oneIndex := bitIndex + uint(value>>remainderBits)
-		if oneIndex/64 != (bitIndex-1)/64 {
-			word = 0
+	var bitCount uint
+	mask := uint32(1)<<(remainderBits%32) - 1
+	for _, value := range values {
+		word |= uint64(value&mask) << (bitCount % 64)
+		bitCount += remainderBits
+		if bitCount >= 32 {
+			binary.LittleEndian.PutUint32(output[sizeBytes:], uint32(word))
+			sizeBytes += 4
+			word >>= 32
+			bitCount -= 32
 		}
-		word |= 1 << (oneIndex % 64)
-		binary.LittleEndian.PutUint64(quotients[oneIndex/64*8:], word)
-		bitIndex = oneIndex + 1
 	}
-	return len(output) - len(quotients) + int(bitIndex+7)/8
+	binary.LittleEndian.PutUint32(output[sizeBytes:], uint32(word))
+	return sizeBytes + int(bitCount+7)/8
+}
+
+func writeQuotients(output []byte, values []uint32, remainderBits uint) (sizeBytes int) {
+	var words [maxQuotientWordCount]uint64
+	var bitIndex uint32
+	for _, value := range values {
+		bitIndex += value >> (remainderBits % 32)
+		words[bitIndex/64%maxQuotientWordCount] |= 1 << (bitIndex % 64)
+		bitIndex++
+	}
+	for index, word := range words[:(bitIndex+63)/64] {
+		binary.LittleEndian.PutUint64(output[8*index:], word)
+	}
+	return int(bitIndex+7) / 8
 }
 
 // Decode fills values from data, which may be of any source. After an error, values has arbitrary content.
@@ -123,26 +136,40 @@ func decodeBlock(values []int32, data []byte) (sizeBytes int, err error) {
 	}
 	remainderBits := uint(data[0]-1) % 32
 	quotientStart := 1 + (len(values)*int(remainderBits)+7)/8
-	// word holds the unread ones of the 64 bits from wordStart, and the current quotient begins at bitIndex.
-	var word uint64
-	wordStart := -64
-	bitIndex := 0
-	remainderIndex := uint(8)
-	for index := range values {
-		for word == 0 {
-			wordStart += 64
-			if quotientStart+wordStart/8+paddingBytes > len(data) {
-				return 0, errTruncated
-			}
-			word = binary.LittleEndian.Uint64(data[quotientStart+wordStart/8:])
-		}
-		oneIndex := wordStart + bits.TrailingZeros64(word)
-		word &= word - 1
-		remainder := uint32(binary.LittleEndian.Uint64(data[remainderIndex/8:]) >> (remainderIndex % 8))
-		unsigned := uint32(oneIndex-bitIndex)<<remainderBits | remainder&(1<<remainderBits-1)
-		values[index] = int32(unsigned>>1) ^ -int32(unsigned&1)
-		bitIndex = oneIndex + 1
-		remainderIndex += remainderBits
+	quotientBytes := readQuotients(values, data[min(quotientStart, len(data)):])
+	if quotientBytes == 0 {
+		return 0, errTruncated
 	}
-	return quotientStart + (bitIndex+7)/8, nil
+	addRemainders(values, data[1:], remainderBits)
+	return quotientStart + quotientBytes, nil
+}
+
+// readQuotients returns 0 if data ends too early.
+func readQuotients(quotients []int32, data []byte) (sizeBytes int) {
+	index, bitIndex := 0, 0
+	for start := 0; start+paddingBytes <= len(data); start += 8 {
+		for word := binary.LittleEndian.Uint64(data[start:]); word != 0; word &= word - 1 {
+			end := 8*start + bits.TrailingZeros64(word) + 1
+			quotients[index] = int32(end - 1 - bitIndex)
+			bitIndex = end
+			index++
+			if index == len(quotients) {
+				return (end + 7) / 8
+			}
+		}
+	}
+	return 0
+}
+
+// addRemainders replaces the quotients in values with the signed values.
+func addRemainders(values []int32, data []byte, remainderBits uint) {
+	mask := uint32(1)<<(remainderBits%32) - 1
+	var bitIndex uint
+	for index, quotient := range values {
+		start := bitIndex / 8
+		remainder := uint32(binary.LittleEndian.Uint64(data[start:start+8:start+8])>>(bitIndex%8)) & mask
+		unsigned := uint32(quotient)<<(remainderBits%32) | remainder
+		values[index] = int32(unsigned>>1) ^ -int32(unsigned&1)
+		bitIndex += remainderBits
+	}
 }
