@@ -79,7 +79,7 @@ func (source *backupSource) writeArchive(backupPath string, addSegments func(*zi
 	writeFiles := func(output io.Writer) error {
 		archive := zip.NewWriter(output)
 		for _, name := range slices.Sorted(maps.Keys(source.plaintexts)) {
-			if err := addContent(archive, name, bytes.NewReader(source.plaintexts[name])); err != nil {
+			if err := source.addServiceFile(archive, name); err != nil {
 				return err
 			}
 		}
@@ -106,19 +106,17 @@ func (source *backupSource) writeArchive(backupPath string, addSegments func(*zi
 
 func (source *backupSource) addStoreFiles(archive *zip.Writer) error {
 	var blobNames []string
-	keptCopyNames := map[string]string{}
-	err := source.view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) (err error) {
+	err := source.view.CopyFiles(custody.BlobDirectory, func(name string, content io.Reader) error {
 		if blobName, isBlob := store.ParseBlobPath(name); isBlob {
 			blobNames = append(blobNames, blobName)
 			if source.copyDirectory != "" && artifact.IsKeptBlob(blobName) {
-				keptCopyNames[name], err = source.copyKeptBlob(blobName, content)
-				return err
+				return source.shareFile(name, blobName, content)
 			}
 		}
 		return addContent(archive, dataPrefix+name, content)
 	})
-	if err == nil && len(keptCopyNames) > 0 {
-		err = addList(archive, keptListName, keptCopyNames)
+	if err == nil && len(source.keptCopyNames) > 0 {
+		err = addList(archive, keptListName, source.keptCopyNames)
 	}
 	if err != nil {
 		return err

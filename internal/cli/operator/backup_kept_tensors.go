@@ -2,6 +2,7 @@ package operator
 
 import (
 	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,19 +20,44 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// keptListName maps the path of each blob of kept tensors in the store to its copy. The archives of an incremental
-// backup share those copies, as they share the segments.
+// keptListName maps the path of each blob of kept tensors in the store to its copy, and so initialModelFileName if that
+// file has minSharedModelBytes. The archives of an incremental backup share those copies, as they share the segments.
 const keptListName = "kept-tensors.json"
 
-// copyKeptBlob copies the blob with blobName and content into copyDirectory, unless it is there, and returns its name.
-func (source *backupSource) copyKeptBlob(blobName string, content io.Reader) (string, error) {
-	tag := wire.HashBytes(append([]byte(blobName), source.options.Keyring.FormatRecipients()...))
-	copyName := fmt.Sprintf("kept-%.16s.%.8x", path.Base(blobName), tag[:])
+// minSharedModelBytes keeps the archives of a small model self-contained. Tests lower it.
+var minSharedModelBytes = 1 << 20
+
+// shareFile replaces the file name by a copy in copyDirectory, which it creates unless it exists. id changes with the
+// content.
+func (source *backupSource) shareFile(name, id string, content io.Reader) error {
+	tag := wire.HashBytes(append([]byte(id), source.options.Keyring.FormatRecipients()...))
+	copyName := fmt.Sprintf("kept-%.16s.%.8x", path.Base(id), tag[:])
+	source.keptCopyNames[name] = copyName
 	_, err := os.Stat(filepath.Join(source.copyDirectory, copyName))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = source.createSharedCopy(copyName, content)
+		return source.createSharedCopy(copyName, content)
 	}
-	return copyName, err
+	return err
+}
+
+// addServiceFile adds a file outside the data directory.
+func (source *backupSource) addServiceFile(archive *zip.Writer, name string) error {
+	content := bytes.NewReader(source.plaintexts[name])
+	if name == initialModelFileName && content.Len() >= minSharedModelBytes && source.copyDirectory != "" &&
+		source.contents.Round > 0 {
+		return source.shareFile(name, source.genesis.Model.String(), content)
+	}
+	return addContent(archive, name, content)
+}
+
+// readSharedModel returns the first model from its copy, whose name has the start of its digest.
+func (archive *backupArchive) readSharedModel() ([]byte, error) {
+	shared := archive.openSharedCopy(archive.modelCopyName)
+	content, err := shared.readAll()
+	if err == nil && !strings.HasPrefix(archive.modelCopyName, fmt.Sprintf("kept-%.16s.", wire.HashBytes(content))) {
+		err = fmt.Errorf("%s is damaged", shared.path)
+	}
+	return content, err
 }
 
 // loadBlobList finds the files of the blobs in the archive, or beside it.
@@ -54,6 +80,10 @@ func (archive *backupArchive) loadBlobList() error {
 		return err
 	}
 	err = json.Unmarshal(list, &archive.keptCopyNames)
+	if name := archive.keptCopyNames[initialModelFileName]; filepath.IsLocal(name) {
+		archive.modelCopyName = name
+	}
+	delete(archive.keptCopyNames, initialModelFileName)
 	for blobPath, copyName := range archive.keptCopyNames {
 		name, isBlob := store.ParseBlobPath(blobPath)
 		if !isBlob || !filepath.IsLocal(blobPath) || !filepath.IsLocal(copyName) {

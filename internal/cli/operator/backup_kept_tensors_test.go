@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/model"
@@ -84,4 +85,34 @@ func TestIncrementalBackupsShareTheKeptTensors(t *testing.T) {
 		contents.MissingArtifactCount != 1 {
 		t.Errorf("a backup lacks %d artifacts with error %v, expected 1", contents.MissingArtifactCount, err)
 	}
+}
+
+func TestIncrementalBackupsShareTheFirstModel(t *testing.T) {
+	defer func(original int) { minSharedModelBytes = original }(minSharedModelBytes)
+	minSharedModelBytes = 0
+	directory := restoreValidator(t)
+	backupDirectory := t.TempDir()
+	saved, err := WriteIncrementalBackup(t.Context(), directory, backupDirectory, 2,
+		BackupOptions{Keyring: createKeyring(t)})
+	requireNoError(t, err)
+	restored := t.TempDir()
+	_, backupError := VerifyBackup(t.Context(), saved.Path, false)
+	requireNoError(t, errors.Join(backupError, restoreBackup(saved.Path, restored)))
+	const name = "first-model.safetensors"
+	if !bytes.Equal(readFile(t, restored, name), readFile(t, directory, name)) {
+		t.Error("the restored first model differs from the original")
+	}
+
+	flipLastBit(t, listPaths(backupDirectory, "segments", "kept-*")[0])
+	_, err = VerifyBackup(t.Context(), saved.Path, false)
+	requireError(t, err, initialModelFileName)
+	restored = t.TempDir()
+	requireError(t, restoreBackup(saved.Path, restored), "set initial_model_path = ''")
+	configuration, err := config.Load(restored)
+	requireNoError(t, err)
+	configuration.InitialModelPath = ""
+	requireNoError(t, os.Remove(filepath.Join(restored, config.FileName)))
+	requireNoError(t, config.Write(restored, configuration))
+	_, err = VerifyData(t.Context(), restored, false)
+	requireNoError(t, err)
 }

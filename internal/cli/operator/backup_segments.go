@@ -119,7 +119,7 @@ func (archive *backupArchive) openView(parentDirectory string) (view *store.View
 	for _, file := range archive.File {
 		name, isData := strings.CutPrefix(file.Name, dataPrefix)
 		if err == nil && isData && !store.IsBlobFile(name) && !strings.HasPrefix(file.Name, segmentPrefix) {
-			err = extractFile(archive.Reader, file.Name, dataDirectory, filepath.Join(dataDirectory, name))
+			err = archive.extractFile(file.Name, dataDirectory, filepath.Join(dataDirectory, name))
 		}
 	}
 	if err == nil {

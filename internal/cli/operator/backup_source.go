@@ -32,6 +32,8 @@ type backupSource struct {
 	requiresLedger bool
 	// copyDirectory holds the files that the archives of an incremental backup share. It is "" for any other.
 	copyDirectory string
+	// keptCopyNames is the content of keptListName.
+	keptCopyNames map[string]string
 	// view is nil if the backup omits the data.
 	view *store.View
 }

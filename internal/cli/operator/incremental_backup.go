@@ -25,7 +25,7 @@ import (
 //
 //	KEY-ENTRIES-TIME.backup  an archive without segments, in which segmentListName maps each to its copy
 //	segments/NAME.TAG        TAG follows from the segment's root and the recipients, which may change
-//	segments/kept-HASH.TAG   the kept tensors of a model (keptListName)
+//	segments/kept-HASH.TAG   the kept tensors of a model, or the first model (keptListName)
 const (
 	segmentListName = "segments.json"
 	archiveSuffix   = ".backup"
@@ -45,6 +45,7 @@ func WriteIncrementalBackup(
 	}
 	defer source.close()
 	source.copyDirectory = filepath.Join(backupDirectory, store.SegmentDirectoryName)
+	source.keptCopyNames = map[string]string{}
 	copyNames, err := source.copyNewSegments(ctx)
 	if err != nil {
 		return BackupContents{}, err

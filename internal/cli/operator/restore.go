@@ -28,8 +28,11 @@ type backupArchive struct {
 	keyring   *encryption.Keyring
 	// segments holds the segments of the log by name, and blobs the files of the blobs.
 	segments, blobs map[string]io.ReaderAt
-	// keptCopyNames is the content of keptListName.
+	// keptCopyNames is the content of keptListName, except for modelCopyName, that of the first model or "".
 	keptCopyNames map[string]string
+	modelCopyName string
+	// modelError is set if a restore leaves out the first model, whose copy is absent or damaged.
+	modelError error
 }
 
 func openBackup(backupPath string) (*backupArchive, error) {
@@ -98,6 +101,9 @@ func (archive *backupArchive) verifyNames() error {
 
 // readFile returns the content of name. Unlike fs.ReadFile, it does not allocate a size that may be damaged.
 func (archive *backupArchive) readFile(name string) ([]byte, error) {
+	if name == initialModelFileName && archive.modelCopyName != "" {
+		return archive.readSharedModel()
+	}
 	var content bytes.Buffer
 	err := copyFromArchive(&content, archive.Reader, name)
 	return content.Bytes(), err
@@ -124,6 +130,10 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 	if omitsData {
 		archive.omitData()
 	}
+	if archive.modelCopyName != "" {
+		// Peers can supply the model, so its loss must not keep the key and the ledger from being restored.
+		_, archive.modelError = archive.readSharedModel()
+	}
 	paths, dataDirectory, err := planRestore(archive, directory)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
@@ -146,7 +156,7 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 	}
 	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
 	for _, name := range names {
-		if err := extractFile(archive.Reader, name, directory, paths[name]); err != nil {
+		if err := archive.extractFile(name, directory, paths[name]); err != nil {
 			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 		}
 	}
@@ -158,6 +168,10 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 	err = deleteShareKeysAfterLoss(directory, dataDirectory, hasData)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("%s is restored, but a share key remains: %w", backupPath, err)
+	}
+	if archive.modelError != nil {
+		return BackupContents{}, fmt.Errorf("%s is restored without the first model; set initial_model_path = '' in %s "+
+			"before the start: %w", backupPath, config.FileName, archive.modelError)
 	}
 	contents.LostSegmentCount = lostSegmentCount
 	return contents, nil
@@ -195,7 +209,7 @@ func (archive *backupArchive) checkRestoredFiles(dataDirectory string, hasData b
 }
 
 // extractFile creates path, for the owner of directory, from the file name in archive.
-func extractFile(archive *zip.Reader, name, directory, path string) error {
+func (archive *backupArchive) extractFile(name, directory, path string) error {
 	if !fs.ValidPath(name) {
 		return fmt.Errorf("file name %q leaves the archive's root", name)
 	}
@@ -204,14 +218,18 @@ func extractFile(archive *zip.Reader, name, directory, path string) error {
 		return err
 	}
 	return durable.CreateFile(path, 0o600, func(output io.Writer) error {
-		if name != keyfile.IdentityFileName {
-			return copyFromArchive(output, archive, name)
+		if strings.HasPrefix(name, dataPrefix) {
+			return copyFromArchive(output, archive.Reader, name)
 		}
-		content, err := fs.ReadFile(archive, name)
+		content, err := archive.readFile(name)
 		if err != nil {
 			return err
 		}
-		return encryption.WriteContent(output, content)
+		if name == keyfile.IdentityFileName {
+			return encryption.WriteContent(output, content)
+		}
+		_, err = output.Write(content)
+		return err
 	})
 }
 

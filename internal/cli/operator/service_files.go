@@ -117,6 +117,9 @@ func (archive *backupArchive) loadConfiguration() (config.Config, error) {
 	if err == nil {
 		err = config.DecodeFile(config.FileName, content, &configuration)
 	}
+	if archive.modelError != nil {
+		configuration.InitialModelPath = ""
+	}
 	return configuration, err
 }
 
