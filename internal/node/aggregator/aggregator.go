@@ -150,6 +150,8 @@ func (aggregator *Aggregator) Update() {
 	if aggregator.closure != nil {
 		aggregator.updateUnmasking()
 		aggregator.updateResult(hasStripes)
+	} else if aggregator.hasSentSum() {
+		aggregator.loadInputs() // The uploads appear to be over, so their memory and the disk are free.
 	}
 }
 
