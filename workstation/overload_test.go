@@ -108,7 +108,7 @@ func TestUploadSucceedsWhenEveryAnswerTakesLongerThanTheSilenceTimeout(t *testin
 		time.Sleep(answerTime) // The pending probes end.
 		// The own gateway gets two connections, and one search probes n−q+1 validators.
 		if maxCount := 2 + 21; err != nil || cluster.dialCount > maxCount {
-			t.Errorf("error is %v after %d dials, expected a receipt after at most %d", err, cluster.dialCount, maxCount)
+			t.Errorf("error is %v after %d dials, expected nil after at most %d", err, cluster.dialCount, maxCount)
 		}
 	})
 }

@@ -46,7 +46,8 @@ func TestLongerSilenceTimeoutKeepsTheConnectionAndStillReportsLateness(t *testin
 		})
 		// The relay holds the first bytes of the handshake, and then each of the client's.
 		relay := startRelay(t, validator.address, delay)
-		client, err := Dialer{Key: clientKey}.Dial(WithSilenceTimeout(t.Context(), 4*delay), relay.address, validator.key)
+		dialCtx := WithSilenceTimeout(t.Context(), 4*delay)
+		client, err := Dialer{Key: clientKey}.Dial(dialCtx, relay.address, validator.key)
 		requireSuccess(t, err)
 		client.Close()
 		client = validator.dial(t, Dialer{})

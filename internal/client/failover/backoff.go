@@ -28,8 +28,8 @@ func (machine *Machine) addJitter(delay time.Duration) time.Duration {
 func (operation *Operation) extendOutageBackoff(now time.Time) {
 	operation.machine.extendBackoff(now, &operation.outageBackoff)
 	// The factor keeps the jitter, and makes the delay at most half of the outage so far.
-	factor := max(1, min(now.Sub(operation.outageStartedAt)/2, maxSplitBackoff)/maxBackoff)
-	operation.splitRetryAt = now.Add(factor * operation.outageBackoff.retryAt.Sub(now))
+	factor := max(1, int(min(now.Sub(operation.outageStartedAt)/2, maxSplitBackoff)/maxBackoff))
+	operation.splitRetryAt = now.Add(time.Duration(factor) * operation.outageBackoff.retryAt.Sub(now))
 }
 
 // getOutageRetryTime returns when to probe the next remote gateway. In a split, each probe costs a validator a TLS

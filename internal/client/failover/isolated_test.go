@@ -69,7 +69,7 @@ func TestProbesBecomeRareInASplitAndResumeWithoutTheOwnGateway(t *testing.T) {
 	})
 	result := driver.runOperation(splitDuration + maxBackoff + time.Second)
 	if !result.isSettled {
-		t.Errorf("the attempts are %v, expected another within %v of the own gateway's end", result.attempts, maxBackoff)
+		t.Errorf("the attempts are %v, expected another %v after the first one's end", result.attempts, maxBackoff)
 	}
 	// The first search probes n−q+1 validators.
 	if maxCount := 21 + int(splitDuration/(15*time.Second)); max(len(result.probes), result.refreshCount) > maxCount {

@@ -80,7 +80,7 @@ type Operation struct {
 	// isInOutage is set from the time that a selection finds no gateway until a remote one is ready again.
 	isInOutage    bool
 	outageBackoff backoff
-	// splitRetryAt replaces the time of outageBackoff in a split. isSplitConfirmed is set by an isolated remote gateway.
+	// splitRetryAt replaces the time of outageBackoff in a split, which an isolated remote gateway confirms.
 	outageStartedAt, splitRetryAt time.Time
 	isSplitConfirmed              bool
 }

@@ -101,6 +101,7 @@ func (gateway *Gateway) Close() {
 
 // Update advances all work after a change of the ledger's state or of the time.
 func (gateway *Gateway) Update() {
+	gateway.followGracePeriod()
 	gateway.observeWidespreadWork()
 	for _, submission := range slices.Clone(gateway.submissions.admitted) {
 		switch {

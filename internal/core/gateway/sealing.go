@@ -125,7 +125,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		freeSlotCount: freeSlotCount,
 		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital, freeSlotCount),
 	}
-	rule.interval *= sealer.getIntervalFactor()
+	rule.interval *= time.Duration(sealer.getIntervalFactor())
 	if !sealer.isRemote(hospital) {
 		validatorCount := len(sealer.Round.Committee.Keys)
 		membersPerValidator := float64(len(sealer.Round.Membership.Hospitals)-validatorCount) / float64(validatorCount)

@@ -16,6 +16,9 @@ import (
 // longest backoff.
 const arrivalTimeout = 2 * time.Second
 
+// maxGraceLag is the interval of heartbeats in a due phase.
+const maxGraceLag = time.Second
+
 // On a saturated machine, certificates leave at intervals that grow with the number of validators.
 const blockIntervalPerValidator, maxBlockInterval = 125 * time.Millisecond, 4 * time.Second
 
@@ -30,6 +33,8 @@ type runClockView struct {
 	initialOffset time.Duration
 	// dueAt is zero until the phase is due. extensionEnd is then later by the starved time of the phase.
 	dueAt, extensionEnd time.Time
+	// skippedTime is the starved time that followGracePeriod has counted after all.
+	skippedTime time.Duration
 }
 
 // applyRunClock returns config on the run clock, and the view that is its Timer and its Peers.
@@ -39,7 +44,7 @@ func applyRunClock(config Config) (Config, *runClockView) {
 	view.initialOffset = view.getOffset()
 	requestUpdate := config.RequestUpdate
 	config.RequestUpdate = func(delay time.Duration) { requestUpdate(view.clock.ComputeWallDelay(delay)) }
-	config.Host = view.clock.WrapHost(config.Host)
+	config.Host = viewHost{config.Host, view}
 	config.Timer = view
 	config.Peers = view
 	return config, view
@@ -47,7 +52,33 @@ func applyRunClock(config Config) (Config, *runClockView) {
 
 // getOffset returns what converts a time from the wall clock to the run clock.
 func (view *runClockView) getOffset() time.Duration {
-	return -view.clock.GetStarvedTime(view.wallHost.Now())
+	return view.skippedTime - view.clock.GetStarvedTime(view.wallHost.Now())
+}
+
+// viewHost has the time of a view. The gateway's only timer is RequestUpdate.
+type viewHost struct {
+	host.Host
+	view *runClockView
+}
+
+func (wrapped viewHost) Now() time.Time {
+	now := wrapped.Host.Now()
+	return now.Add(wrapped.view.skippedTime - wrapped.view.clock.GetStarvedTime(now))
+}
+
+// followGracePeriod counts the starved time after the deadline if the validators' grace period has. A gateway that
+// alone is starved would otherwise wait beyond its bound.
+func (environment *environment) followGracePeriod() {
+	view, state := environment.view, environment.Round
+	if !environment.isDue() {
+		return
+	}
+	uncountedTime := view.dueAt.Sub(view.Timer.GetDueTime()) - view.getOffset()
+	start, isFound := view.FindDueTime(state.Committee, state.Domain.Round, environment.Phase)
+	// The age of a heartbeat counts as grace period, also while that is paused.
+	if lag := min(view.dueAt.Sub(start)-maxGraceLag, uncountedTime); isFound && lag > 0 {
+		view.skippedTime += lag
+	}
 }
 
 // getOrigin returns the gateway's creation as if the wall clock had measured the time since. Intervals from it end
@@ -103,8 +134,7 @@ func (certifier *certifier) awaitSharedBlock(outgoing *delivery) bool {
 	}
 	now := view.wallHost.Now()
 	if outgoing.heldUntil.IsZero() {
-		validatorCount := time.Duration(len(certifier.Round.Committee.Keys))
-		interval := min(validatorCount*blockIntervalPerValidator, maxBlockInterval)
+		interval := min(time.Duration(len(certifier.Round.Committee.Keys))*blockIntervalPerValidator, maxBlockInterval)
 		outgoing.heldUntil = now.Truncate(interval).Add(interval)
 	}
 	return now.Before(outgoing.heldUntil)
@@ -112,10 +142,10 @@ func (certifier *certifier) awaitSharedBlock(outgoing *delivery) bool {
 
 // getIntervalFactor lengthens the sealing interval on a saturated machine, because each bundle costs every validator a
 // verification, a sync and a certificate.
-func (sealer *sealer) getIntervalFactor() time.Duration {
+func (sealer *sealer) getIntervalFactor() int {
 	if !sealer.view.clock.IsMachineSaturated() {
 		return 1
 	}
 	const validatorsPerStep, maxFactor = 10, 4
-	return time.Duration(min(1+len(sealer.Round.Committee.Keys)/validatorsPerStep, maxFactor))
+	return min(1+len(sealer.Round.Committee.Keys)/validatorsPerStep, maxFactor)
 }

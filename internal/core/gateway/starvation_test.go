@@ -141,3 +141,29 @@ func TestCertificatesShareBlocksOnlyWhileTheMachineIsSaturated(t *testing.T) {
 		t.Error("a certificate still waits 400ms after the end of the saturation")
 	}
 }
+
+// The other validators count the gateway's bound on the wall clock, so its own waits must end in time.
+func TestOnlyStarvedGatewayDeliversWithinItsBound(t *testing.T) {
+	t.Run("check-in", func(t *testing.T) {
+		cluster := nodetest.NewCluster(t, 4, 3)
+		late := cluster.Workstations[1]
+		late.Prepare(late.Home)
+		late.Home.SetSlowdown(host.MaxSlowdown)
+		cluster.CheckIn(cluster.Workstations[3:]...)
+		cluster.RunFor(nodetest.PhaseTimeout + 2*time.Second)
+		late.StartCheckIn(late.Home)
+		cluster.RunFor(time.Second)
+		cluster.RequireSuccess(late)
+	})
+	t.Run("upload beside a hung colleague", func(t *testing.T) {
+		cluster := startSubmitPhase(t, 3)
+		cluster.Upload(cluster.Workstations[3:]...)
+		cluster.Validators[0].SetSlowdown(host.MaxSlowdown)
+		runUntilLastUploadTime(cluster)
+		startSlowUpload(cluster, cluster.Workstations[0], -1)
+		startSlowUpload(cluster, cluster.Workstations[1], time.Second)
+		cluster.RunFor(3 * time.Second)
+		startSlowUpload(cluster, cluster.Workstations[2], time.Second)
+		cluster.RequireSuccess(cluster.Workstations[1:3]...)
+	})
+}

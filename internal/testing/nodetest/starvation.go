@@ -4,8 +4,13 @@ package nodetest
 // The test itself delays the work.
 func (cluster *Cluster) SetSlowdown(slowdown float64) {
 	for _, validator := range cluster.Validators {
-		validator.runClock.SetSlowdown(cluster.GetTime().Add(validator.ClockOffset), slowdown)
+		validator.SetSlowdown(slowdown)
 	}
+}
+
+// SetSlowdown is that of Cluster for one validator.
+func (validator *Validator) SetSlowdown(slowdown float64) {
+	validator.runClock.SetSlowdown(validator.cluster.GetTime().Add(validator.ClockOffset), slowdown)
 }
 
 // SetMachineSaturated tells each validator whether it shares saturated cores with other processes.

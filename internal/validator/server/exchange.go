@@ -141,7 +141,8 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 				slices.Contains(longWaitOperations, exchange.operation) {
 				delay = transport.MaxHeartbeatDelay
 			}
-			heartbeat := transport.Heartbeat{NextDelay: delay, IsUnready: client.server.isUnready(), IsStarved: isStarved}
+			heartbeat := transport.Heartbeat{NextDelay: delay, IsStarved: isStarved}
+			heartbeat.IsUnready = client.server.isUnready()
 			previousCount := chunkCount
 			chunkCount = client.countChunks(exchange)
 			heartbeat.ReceivedCount = min(1, chunkCount-previousCount)
