@@ -85,6 +85,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A workstation as the standby](workstation-standby.md) | |
 | [Split batches of a heavy hospital](split-batches.md) | |
 | [When a model is downloaded a second time](model-downloads.md) | |
+| [The aggregate in place of the model](aggregate-downloads.md) | |
 | [The light gateway](light-gateway.md) | Its own sessions, by [one-session-type.md](one-session-type.md) |
 | [Member hospitals](member-hospitals.md) | |
 | [One pool of memory for all members](member-memory.md) | |

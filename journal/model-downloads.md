@@ -31,6 +31,8 @@ The second downloads are gone, but no run shows that this alone saves a round. I
 
 The timeout of a countersignature had the same fault. It now grows by 30 ns for each parameter, ten times the portable fingerprint kernel. That is derived, not measured on slow machines.
 
-## Not covered
+## A gateway that is not ready
 
-An own gateway that reports "not ready" is left after 3 s, whatever it is fetching.
+It was left after 3 s, whatever it was fetching. It now keeps its workstations for 6 s after each heartbeat with progress, and a download tries it even if a probe found it not ready.
+
+Not covered: a gateway that is still catching up refuses the request, so its workstations download elsewhere, though [only the aggregate](aggregate-downloads.md) if they have the previous model.
