@@ -170,8 +170,8 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 		return BackupContents{}, fmt.Errorf("%s is restored, but a share key remains: %w", backupPath, err)
 	}
 	if archive.modelError != nil {
-		return BackupContents{}, fmt.Errorf("%s is restored without the first model; set initial_model_path = '' in %s "+
-			"before the start: %w", backupPath, config.FileName, archive.modelError)
+		return BackupContents{}, fmt.Errorf("%s is restored without the first model; set initial_model_path = '' "+
+			"in %s before the start: %w", backupPath, config.FileName, archive.modelError)
 	}
 	contents.LostSegmentCount = lostSegmentCount
 	return contents, nil

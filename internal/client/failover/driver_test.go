@@ -64,8 +64,8 @@ type scriptedDriver struct {
 	behaviors []behavior
 	now       time.Time
 	events    []scriptedEvent
-	// isSmallRead is that of the request of runOperation.
-	isSmallRead bool
+	// isSmallRead and isDownload are those of the request of runOperation.
+	isSmallRead, isDownload bool
 }
 
 // trace describes one operation. Each element of attempts is INDEX@TIME, and probes holds indexes.
@@ -112,7 +112,9 @@ func (driver *scriptedDriver) runAfter(delay time.Duration, run func()) {
 
 // runOperation runs one operation until it is settled or timeout has passed.
 func (driver *scriptedDriver) runOperation(timeout time.Duration) *trace {
-	operation := driver.machine.StartOperation(Request{Round: 1, Timeout: MinStallTimeout, IsSmallRead: driver.isSmallRead})
+	operation := driver.machine.StartOperation(Request{
+		Round: 1, Timeout: MinStallTimeout, IsSmallRead: driver.isSmallRead, IsDownload: driver.isDownload,
+	})
 	defer operation.Close()
 	result := &trace{}
 	start := driver.now

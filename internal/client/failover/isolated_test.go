@@ -35,6 +35,15 @@ func TestReadyGatewayPrecedesAnIsolatedOwnOne(t *testing.T) {
 	}
 }
 
+func TestDownloadTriesAnIsolatedOwnGatewayFirst(t *testing.T) {
+	driver := newDriverWithOpenBreaker(healthy)
+	driver.isDownload = true
+	result := driver.runOperation(time.Minute)
+	if len(result.attempts) != 1 || !strings.HasPrefix(result.attempts[0], "0@") {
+		t.Errorf("the attempts are %v, expected one at gateway 0", result.attempts)
+	}
+}
+
 func TestIsolatedOwnGatewayServesBesideAnUnusableStandby(t *testing.T) {
 	standbys := map[string]behavior{"dead": dead, "silent": silent, "busy": busy, "stalled": stalled}
 	for name, standby := range standbys {

@@ -342,6 +342,8 @@ func (downloader *Downloader) hashPieces(download *download) {
 }
 
 func (downloader *Downloader) storeArtifact(digest wire.Digest, content []byte, isAggregate bool) {
+	// The holder may drop the artifact before the next Update, which must then start a new download.
+	delete(downloader.downloads, digest)
 	holder := downloader.Holder
 	write := holder.Write
 	if isAggregate {

@@ -46,6 +46,8 @@ type network struct {
 	// withholdsPieces marks the sources that answer only with their index.
 	withholdsPieces [7]bool
 	isDownlinkFull  bool
+	// evictionCount is how often the holder drops the artifact as soon as it is stored.
+	evictionCount int
 }
 
 func newNetwork(pieceCount int) *network {
@@ -59,13 +61,25 @@ func newNetwork(pieceCount int) *network {
 	return created
 }
 
+type evictingHolder struct {
+	*Cache
+	network *network
+}
+
+func (holder evictingHolder) Write(digest wire.Digest, data []byte, done func()) {
+	holder.network.evictionCount--
+	if holder.network.evictionCount < 0 {
+		holder.Cache.Write(digest, data, done)
+	}
+}
+
 // requireDownload runs a download, which must take at most timeout.
 func (network *network) requireDownload(t *testing.T, timeout time.Duration) {
 	t.Helper()
 	local := &testHost{clock: &network.Clock, isDownlinkFull: network.isDownlinkFull}
 	disk := memorystore.New()
 	downloader := NewDownloader(Config{
-		Host: local, Holder: NewCache(local, disk), Logger: slog.New(slog.DiscardHandler),
+		Host: local, Holder: evictingHolder{NewCache(local, disk), network}, Logger: slog.New(slog.DiscardHandler),
 		RequestUpdate: func(time.Duration) {}, ReportRejection: func(identity.PublicKey, error) {},
 	})
 	var servers []*Server
@@ -115,6 +129,14 @@ func TestWithheldPieceIsRequestedAgainWhileTheLinkIsFull(t *testing.T) {
 	network.withholdsPieces[0] = true
 	network.isDownlinkFull = true
 	network.requireDownload(t, time.Second)
+}
+
+// A light gateway keeps only one of the artifacts that clients ask for in memory.
+func TestArtifactThatIsEvictedAtOnceIsDownloadedAgain(t *testing.T) {
+	network := newNetwork(2)
+	network.disks[0].WriteBlob(GetBlobName(network.digest), network.content)
+	network.evictionCount = 1
+	network.requireDownload(t, 2*time.Second)
 }
 
 func TestServerSendsNoPieceThatTheDiskHasChanged(t *testing.T) {
