@@ -99,6 +99,7 @@ type Aggregator struct {
 	// model is the round's model.
 	model          inputArtifact
 	optimizerState inputArtifact
+	assembly       aggregateAssembly
 	isPublishing   bool
 	// vote is set until its submission, which waits for the hashes and syncs of unsyncedCount artifacts.
 	unsyncedCount int
@@ -145,11 +146,11 @@ func (aggregator *Aggregator) Update() {
 	aggregator.updateShardSum()
 	aggregator.updateBlock()
 	// A validator whose ledger lags fetches the stripes before it has executed the close.
-	hasStripes := aggregator.updateStripes()
+	aggregator.updateStripes()
 	aggregator.updateSumRequests()
 	if aggregator.closure != nil {
 		aggregator.updateUnmasking()
-		aggregator.updateResult(hasStripes)
+		aggregator.updateResult()
 	} else if aggregator.hasSentSum() {
 		aggregator.loadInputs() // The uploads appear to be over, so their memory and the disk are free.
 	}

@@ -1,20 +1,26 @@
 package aggregator
 
 import (
-	"errors"
-	"slices"
-
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
 
+// aggregateAssembly holds the aggregate while workers decode its stripes, of which stripeCount are finished.
+type aggregateAssembly struct {
+	isAllocating bool
+	aggregate    []int32
+	stripeCount  int
+}
+
 // updateResult stores the artifacts once all stripes are known, and then votes for them.
-func (aggregator *Aggregator) updateResult(hasStripes bool) {
-	if !aggregator.isPublishing && aggregator.loadInputs() && hasStripes {
-		aggregator.publish()
+func (aggregator *Aggregator) updateResult() {
+	if !aggregator.isPublishing {
+		hasInputs := aggregator.loadInputs()
+		if aggregator.updateAggregate() && hasInputs {
+			aggregator.publish()
+		}
 	}
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
 	hasSeed := aggregator.masks != nil
@@ -27,33 +33,42 @@ func (aggregator *Aggregator) updateResult(hasStripes bool) {
 	}
 }
 
-// publish assembles the aggregate. Storing it then overlaps the computation of the next model.
-func (aggregator *Aggregator) publish() {
-	aggregator.isPublishing = true
-	stripes, contents := aggregator.stripes, slices.Clone(aggregator.StripeServer.contents)
-	packing := aggregator.getPacking()
-	length := aggregator.State.Study.Manifest.GetUpdateLength(aggregator.State.GetEncoding().Metrics)
-	aggregator.runWork(func() func() {
-		aggregate := make([]int32, length)
-		errs := make([]error, len(stripes))
-		parallel.ForEach(len(stripes), func(index int) {
-			errs[index] = stripes[index].decodeContent(aggregate, contents[index], packing)
+// updateAggregate decodes each known stripe into the aggregate, and reports whether that is complete.
+func (aggregator *Aggregator) updateAggregate() (isComplete bool) {
+	assembly := &aggregator.assembly
+	if !assembly.isAllocating {
+		assembly.isAllocating = true
+		length := aggregator.State.Study.Manifest.GetUpdateLength(aggregator.State.GetEncoding().Metrics)
+		aggregator.runWork(func() func() {
+			aggregate := make([]int32, length)
+			return func() { assembly.aggregate = aggregate }
 		})
-		if err := errors.Join(errs...); err != nil {
-			// f+1 validators have announced that content, so more than f are Byzantine.
-			return func() { aggregator.Logger.Error("cannot unmask the round", "error", err) }
+	}
+	aggregate, packing := assembly.aggregate, aggregator.getPacking()
+	for _, part := range aggregator.stripes {
+		if aggregate == nil || !part.isKnown || part.isAssembled {
+			continue
 		}
-		return func() {
-			aggregator.Statistics.UnmaskedAt = aggregator.GetWallTime()
-			result := &protocol.Result{}
-			aggregator.storeArtifact(&result.Aggregate, field.AsBytes(aggregate), aggregator.Artifacts.WriteAggregate)
-			aggregator.applyAggregate(aggregate, result)
-		}
-	})
+		part.isAssembled = true
+		content := aggregator.StripeServer.contents[part.index]
+		aggregator.runWork(func() func() {
+			if err := part.decodeContent(aggregate, content, packing); err != nil {
+				// f+1 validators have announced that content, so more than f are Byzantine.
+				return func() { aggregator.Logger.Error("cannot unmask the round", "error", err) }
+			}
+			return func() { assembly.stripeCount++ }
+		})
+	}
+	return assembly.stripeCount == len(aggregator.stripes)
 }
 
-// applyAggregate overwrites the inputs with the next model and optimizer state, stores those, and completes result.
-func (aggregator *Aggregator) applyAggregate(aggregate []int32, result *protocol.Result) {
+// publish overwrites the inputs with the next model and optimizer state, and stores those and the aggregate.
+func (aggregator *Aggregator) publish() {
+	aggregator.isPublishing = true
+	aggregator.Statistics.UnmaskedAt = aggregator.GetWallTime()
+	aggregate, result := aggregator.assembly.aggregate, &protocol.Result{}
+	aggregator.assembly.aggregate = nil
+	aggregator.storeArtifact(&result.Aggregate, field.AsBytes(aggregate), aggregator.Artifacts.WriteAggregate)
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.model = inputArtifact{}
 	aggregator.optimizerState = inputArtifact{}

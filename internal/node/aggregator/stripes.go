@@ -34,7 +34,8 @@ type stripe struct {
 	matchCount int
 	// fetched is nil unless a source has answered with content that may be right.
 	fetched *fetchedStripe
-	isKnown bool
+	// isAssembled is set once a worker decodes the known content into the aggregate.
+	isKnown, isAssembled bool
 }
 
 // segment is the range [start, end) of the vector.
@@ -111,8 +112,8 @@ func (aggregator *Aggregator) drawStripe(parts []*stripe, isEligible func(*strip
 	return candidates[int(binary.LittleEndian.Uint32(random[:]))%len(candidates)]
 }
 
-// updateStripes advances the unknown stripes, and reports whether all are known.
-func (aggregator *Aggregator) updateStripes() (isComplete bool) {
+// updateStripes advances the unknown stripes.
+func (aggregator *Aggregator) updateStripes() {
 	own, others := aggregator.listUnknownStripes()
 	aggregator.fetchStripes(own, others)
 	aggregator.updateExpansion(own, others)
@@ -121,7 +122,6 @@ func (aggregator *Aggregator) updateStripes() (isComplete bool) {
 			aggregator.unmaskStripe(part)
 		}
 	}
-	return len(own)+len(others) == 0
 }
 
 // getPacking needs the roster.
