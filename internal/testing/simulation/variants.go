@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -43,6 +44,10 @@ func (schedule *Schedule) UseRelays() {
 	for index := range schedule.Members {
 		schedule.Members[index].ApprovedMbitPerSecond = slowMbitPerSecond
 	}
-	shardBytes := field.ElementSize * dispersal.NewLayout(schedule.ParameterCount, validatorCount).GetShardLength()
+	elementCount := schedule.ParameterCount
+	if schedule.Settings.UpdateBits == membership.PackedUpdateBits {
+		elementCount -= packedCount / 2
+	}
+	shardBytes := field.ElementSize * dispersal.NewLayout(elementCount, validatorCount).GetShardLength()
 	schedule.BodyScale = int(host.InitialRate) * 11 / 10 / (validatorCount * shardBytes)
 }
