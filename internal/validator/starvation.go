@@ -3,6 +3,7 @@ package validator
 import (
 	"math"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -36,16 +37,17 @@ func ReadSchedulerTimes() (times SchedulerTimes) {
 	return times
 }
 
-// computeSlowdown returns the argument of host.RunClock.SetSlowdown for the times that were added during elapsed.
-// Only the kernel measures them, so no message can slow the clock of a process that has a free core.
-func computeSlowdown(added SchedulerTimes, elapsed time.Duration) float64 {
-	if added.Waiting <= 0 || added.Running < 0 || elapsed <= 0 {
+// computeSlowdown returns the argument of host.RunClock.SetSlowdown for the times that were added during elapsed
+// by threadCount threads. The kernel measures them, so no message slows the clock of a process that has a free core.
+func computeSlowdown(added SchedulerTimes, elapsed time.Duration, threadCount int) float64 {
+	if added.Waiting <= 0 || added.Running <= 0 || elapsed <= 0 {
 		return 1
 	}
-	// The waits of threads overlap. The first factor estimates the share of elapsed in which any thread waited, and is
-	// small for an idle process. The second is small for a process whose other threads ran meanwhile.
-	starvedShare := -math.Expm1(-added.Waiting.Seconds()/elapsed.Seconds()) *
-		added.Waiting.Seconds() / (added.Waiting + added.Running).Seconds()
+	// The waits of threads overlap. The share of elapsed in which any thread waited is small for an idle process.
+	threadShare := min(1, added.Waiting.Seconds()/elapsed.Seconds()/float64(threadCount))
+	waitingShare := 1 - math.Pow(1-threadShare, float64(threadCount))
+	// The second factor is small for a process whose other threads ran meanwhile.
+	starvedShare := waitingShare * added.Waiting.Seconds() / (added.Waiting + added.Running).Seconds()
 	return 1 / (1 - starvedShare) / toleratedSlowdown
 }
 
@@ -74,7 +76,7 @@ func (monitor *starvationMonitor) sampleTimes(loop *eventLoop, readTimes func() 
 		}
 		current, now := readTimes(), time.Now()
 		added := SchedulerTimes{current.Running - previous.Running, current.Waiting - previous.Waiting}
-		slowdown := computeSlowdown(added, now.Sub(previousAt))
+		slowdown := computeSlowdown(added, now.Sub(previousAt), runtime.GOMAXPROCS(0))
 		if slowdown >= severeSlowdown {
 			monitor.severeAt.Store(&now)
 		}

@@ -18,10 +18,17 @@ func TestOnlyAProcessThatWaitsForACPUIsSlowedDown(t *testing.T) {
 		"with a thirtieth of a CPU": {30 * time.Millisecond, 3 * time.Second, true},
 		"after the end of a thread": {-time.Second, 3 * time.Second, false},
 	} {
-		slowdown := computeSlowdown(SchedulerTimes{test.running, test.waiting}, time.Second)
+		slowdown := computeSlowdown(SchedulerTimes{test.running, test.waiting}, time.Second, 4)
 		if slowdown > 1 != test.isSlowed {
 			t.Errorf("%s: slowdown is %v, expected isSlowed=%t", name, slowdown, test.isSlowed)
 		}
+	}
+}
+
+func TestOneThreadThatAlwaysWaitsIsSeverelySlowedDown(t *testing.T) {
+	times := SchedulerTimes{30 * time.Millisecond, 970 * time.Millisecond}
+	if slowdown := computeSlowdown(times, time.Second, 1); slowdown < severeSlowdown {
+		t.Errorf("slowdown is %v, expected at least %d", slowdown, severeSlowdown)
 	}
 }
 
