@@ -28,3 +28,34 @@ With both, a run lost 1 of 5,920. That workstation's circuit breaker was open, a
 had answered a probe. It now waits for that answer.
 
 Late check-ins could use the last three slots within 2 s. The groups after the deadline now share the grace period.
+
+**A regression of the run clock.** If one gateway alone was starved, it waited 20 times as long for a hung workstation, while the others counted its bound on the
+wall clock. `TestOnlyStarvedGatewayDeliversWithinItsBound` showed the loss. After the deadline, a gateway's time now runs at least as fast as the validators' grace period.
+
+## CPU
+
+One round of 31 validators, 1,240 workstations and 50,000 parameters, without dropouts. A temporary patch counted the messages by kind.
+
+| Loop | What was counted | Change |
+|---|---|---|
+| The ledger repeated its status, vote, ping and inventory to all peers whenever a step took 200 ms | On one core, 806,000 messages in a check-in that never ended, against 191,000 for the round on four. 454,000 were statuses, pings, pongs and inventories | The run clock: 19,000 of those up to the first uploads |
+| A heartbeat missed 3 s, so the workstation closed its connection and probed 11 validators. Their handshakes delayed more heartbeats | With only the validators on one core: 115,000 connections, and no end after 170 s | A starved gateway says so at once, and a timeout doubles after a silence: 4,600 connections, of which 4,100 are the round's own |
+| Links replaced connections whose acknowledgement was 1.7 s late | 1,900 more handshakes in that run | A starved process waits 3 s longer |
+| A starved workstation took its own late timer for a late heartbeat, and then polled all validators for epochs | 28,000 connections | The timer yields, and starts again if it is late itself |
+| The ledger ordered each certificate alone, which took the CPU from the workstations and spread their arrivals further | On two cores: 279 blocks against 13 on 32, and 141 core-seconds | Certificates wait for a common time while the machine is saturated: 73 blocks and 83 core-seconds |
+| Groups and batches are sealed at intervals, so a longer round has more | 118 groups against 34 | Longer intervals while the machine is saturated: 78 groups and 75 core-seconds |
+| Busy heartbeats, every second to all peers | A quarter of the messages | Every 2 s until shortly before the upload deadline. Not measured alone. In check-in it delayed a light gateway's recovery from lost events, so it stays there |
+
+View changes, rebuilt batches and garbage collection were no cause: the same runs had no change of leader beyond the start, and at most ten collections.
+
+Rejected on paper: a leader that delays its blocks. The followers would need a longer timeout, which a faulty leader could then use.
+
+## The end of a split
+
+| Cause | Change |
+|---|---|
+| A workstation closed the connection of each probe that found a gateway not ready. Every 1.5 s it also probed another validator, and fetched an opening from its own on a new connection. For 2,400 workstations that is up to 4,800 a second | It keeps the connection to its own gateway, and fetches the opening every 15 s. While that gateway holds its request and another one is isolated too, the probes slow down to 30 s |
+| A silent connection between validators still took every heartbeat, ping and vote. The kernel delivered all of them at the end, on 1,800 links | Nothing more is written once a dial has failed too. In the test, at most 20 of 120 messages arrive |
+| After a long split every request had passed its deadline, so all were repeated at other hospitals: 2,000 after one of 10 minutes | The deadlines move by the length of the split |
+
+The delay of 40 s was not reproduced, so these causes of it are inferred. The runner's partitions hold bytes in proxies, and drop no packets.

@@ -12,7 +12,7 @@ A model tried to repeat each on one shared machine. The growth of a heap has [it
 | The leader changed without a fault | Repeated with 16 validators on 10 cores. They started at once, and replaced the leader for a "slow link" | No bug: that rule replaces a leader that answers late, and the run lost no credit. The first run's reason is unknown |
 | `standby-skewed-liars` never became ready on one machine | With 16 hospitals and the full model it was ready in 6 s and kept every promise. Its 32 processes held 12.5 GB | Not reproduced. 120 processes need about 47 GB before any update, and were not run |
 | Queries of light gateways have no `workCharger`, so a member might saturate a validator | Read, without a flood on real processes. The transport charges each query 2 ms and its answer's bytes to the member's share (`ratelimit.TestMembersShareOneFixedPoolOfWork`) | No saturation. Log scans and their signature checks are not charged, but run one at a time for all light gateways. They can occupy one core, and delay another gateway's scan by one for each faulty gateway |
-| The ledger resumed 40 s after a split of 60 validators | [Further runs](protocol-4-runs.md#the-fault-run), and a reading of the retry delays | Not reproduced. They showed [stale pongs](bug-stale-pongs-after-a-split.md), which are not shown to be its cause |
+| The ledger resumed 40 s after a split of 60 validators | [Further runs](protocol-4-runs.md#the-fault-run), and a reading of the retry delays | Not reproduced. They showed [stale pongs](bug-stale-pongs-after-a-split.md), which are not shown to be its cause. Later: [three likely causes](overload-feedback.md#the-end-of-a-split) |
 | An agent's missed rounds were still `unknown` after 3.5 minutes | Only read | A check that times out in an outage delays the next by 100 times its duration, about 33 minutes. No credit is lost |
 | An early acknowledgement releases a queue entry twice | `transport.TestEarlyAcknowledgementsReleaseEachEntryOnce` | No bug. Entries leave from the front, so `takenCount` is 0 once the entry being written has left |
 

@@ -111,6 +111,9 @@ func (attempt *Attempt) RecordSilence(now time.Time, isSilent bool) {
 	case isSilent && attempt.silentSince.IsZero():
 		attempt.silentSince = now
 	case !isSilent && !attempt.silentSince.IsZero():
+		if attempt.IsAtOwnGateway() {
+			attempt.operation.excuseSplit(now.Sub(attempt.silentSince))
+		}
 		attempt.silentSince = time.Time{}
 		attempt.withdrawSubstitutes(now)
 	}

@@ -44,3 +44,23 @@ func (operation *Operation) getOutageRetryTime() time.Time {
 	}
 	return operation.outageBackoff.retryAt
 }
+
+// excuseSplit takes the duration for which an own gateway was not ready. If no other one was either, the validators'
+// timers have paused, so the deadlines move too. Every request would otherwise be repeated elsewhere after the split.
+func (operation *Operation) excuseSplit(duration time.Duration) {
+	if !operation.isInOutage || !operation.isSplitConfirmed {
+		return
+	}
+	operation.endOutage() // A gateway that alternates gains no more time until another search has failed.
+	times := []*time.Time{&operation.request.PhaseEnd}
+	for _, open := range operation.attempts {
+		if open.IsAtOwnGateway() {
+			times = append(times, &open.deadline, &open.stallAt, &open.receiptDeadline)
+		}
+	}
+	for _, moved := range times {
+		if !moved.IsZero() {
+			*moved = moved.Add(duration)
+		}
+	}
+}

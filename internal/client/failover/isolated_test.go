@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,5 +85,25 @@ func TestProbesBecomeRareInASplitAndResumeWithoutTheOwnGateway(t *testing.T) {
 	// The first search probes n−q+1 validators.
 	if maxCount := 21 + int(splitDuration/(15*time.Second)); max(len(result.probes), result.refreshCount) > maxCount {
 		t.Errorf("%d probes and %d refreshes, expected at most %d", len(result.probes), result.refreshCount, maxCount)
+	}
+}
+
+func TestRequestStaysAtTheOwnGatewayAfterASplitForTheRestOfItsTimeout(t *testing.T) {
+	const splitDuration = 10 * time.Minute
+	driver := newScriptedDriver(4)
+	driver.setBehavior(stalled, 0, 1)
+	driver.setBehavior(isolated, 1, 4)
+	recordSilence := func(isSilent bool) {
+		driver.machine.operations[0].attempts[0].RecordSilence(driver.now, isSilent)
+	}
+	driver.runAfter(time.Second, func() { recordSilence(true) })
+	driver.runAfter(time.Second+splitDuration, func() {
+		driver.setBehavior(healthy, 1, 4)
+		recordSilence(false)
+	})
+	result := driver.runOperation(2 * splitDuration)
+	expected := []string{"0@0s", fmt.Sprint("1@", splitDuration+MinStallTimeout+latency)}
+	if !slices.Equal(result.attempts, expected) {
+		t.Errorf("the attempts are %v, expected %v", result.attempts, expected)
 	}
 }
