@@ -100,6 +100,9 @@ func (current *participation) recordUpload(opened *connection, statedTime time.D
 	}
 	if !opened.attempt.IsAtOwnGateway() {
 		opened.count("failover: remote uploads")
+		if current.home.index == 0 {
+			opened.count("failover: remote uploads of hospital 0")
+		}
 	}
 	maxTime := submission.GetMaxReceiptWithin(&opened.schedule.Settings, opened.attempt.IsAtOwnGateway())
 	if !opened.schedule.UsesClientTimeouts {

@@ -49,6 +49,14 @@ func TestHospitalOfAFailedValidatorUploadsOnceElsewhere(t *testing.T) {
 			}
 			result := runSchedule(t, schedule)
 			requireCount(t, result, "receipts", allWorkstationCount)
+			requireCount(t, result, "failover: remote uploads of hospital 0", failingWorkstationCount)
+
+			// Other workstations rightly leave a validator that is still starting, so the total needs a later start.
+			delayed := newFailoverSchedule(seed)
+			delayed.Faults = schedule.Faults
+			delayed.WorkstationStartDelay = time.Second
+			result = runSchedule(t, delayed)
+			requireCount(t, result, "receipts", allWorkstationCount)
 			requireCount(t, result, "failover: remote uploads", failingWorkstationCount)
 		})
 	}

@@ -38,7 +38,13 @@ func (world *world) computeOverloadDelay() time.Duration {
 	layered := membership.Settings{MaskLayerCount: round.opening.MaskLayerCount}
 	pauseStart := round.sealedAt + time.Duration(settings.SubmitTimeout) +
 		time.Duration(settings.GracePeriod)/2 + layered.GetEvidenceTime(world.getUpdateLength())
-	return min(4*max(0, round.staggeredUntil-pauseStart), settings.GetMaxOverloadPause())
+	pauseEnd := round.staggeredUntil
+	if round.withheldAt > 0 {
+		// A gateway waits for a silent workstation four times as long as its slowest colleague has taken.
+		deadline := round.sealedAt + time.Duration(settings.SubmitTimeout)
+		pauseEnd = max(pauseEnd, max(round.withheldAt, deadline)+4*round.maxLateDelay)
+	}
+	return min(4*max(0, pauseEnd-pauseStart), settings.GetMaxOverloadPause())
 }
 
 // delayCountersignature sleeps for delay, and records until when the gateway may wait for the workstation.

@@ -33,6 +33,9 @@ type roundTimes struct {
 	investigatedAt time.Duration
 	// staggeredUntil is the end of the last delay of a countersignature.
 	staggeredUntil time.Duration
+	// withheldAt is the last request for a countersignature that is never given, or 0. maxLateDelay is the longest
+	// delay after the deadline of one that is given.
+	withheldAt, maxLateDelay time.Duration
 }
 
 func (world *world) recordPhaseTime(phase protocol.Phase) {

@@ -53,12 +53,17 @@ func (workstation *workstation) getStaggerRank() (rank int) {
 // workstation is silent, and the others sign one interval apart.
 func (current *participation) staggerCountersignature(actor *actor) (isSigning bool) {
 	current.draftCount++
+	round := actor.history.rounds[current.round-1]
 	intervalCount := current.getStaggerRank() - current.draftCount
 	if intervalCount <= 0 {
 		actor.count("withheld countersignatures")
+		round.withheldAt = actor.Elapsed
 		current.delayCountersignature(actor, time.Duration(actor.schedule.Settings.GracePeriod))
 		return false
 	}
-	current.delayCountersignature(actor, time.Duration(intervalCount)*current.home.hospital.CountersignInterval)
+	delay := time.Duration(intervalCount) * current.home.hospital.CountersignInterval
+	lateness := actor.Elapsed + delay - round.sealedAt - time.Duration(actor.schedule.Settings.SubmitTimeout)
+	round.maxLateDelay = max(round.maxLateDelay, min(delay, lateness))
+	current.delayCountersignature(actor, delay)
 	return true
 }
