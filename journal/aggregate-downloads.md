@@ -45,9 +45,9 @@ Six pieces are in flight, each from another validator. Sources are sorted by the
 
 | Version | 20 hospitals | 9 hospitals |
 |---|---|---|
-| Whole model | 20.5 s | 20.6 s (452) |
+| Whole model | 20.5 s | 20.6 (452), 20.6 (586), 20.5 s (266) |
 | Aggregate in pieces | 12.2 (1,586), 12.9 s (633) | 12.5 s (688) |
-| And the two fixes below | | 9.4 (88), 9.7 s (255) |
+| And the two fixes below | | 9.7 (255), 9.3 (249), 9.2 s (383), alternating with the first row |
 
 The first version was 3 s above the link's time. I suspected the rate estimator, but a trace showed a full link and two pieces that came only at the end.
 A gateway allows each request one answer's bytes. A late index had used up the allowance of the piece that was requested next, so the gateway closed that connection.
