@@ -111,6 +111,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | The delay of heartbeats, by [round-cpu.md](round-cpu.md) |
 | [Pacing and rate control](pacing.md) | |
+| [Keeping slow links full during the uploads](full-links.md) | |
 | [Fetching and dispersing](fetching.md) | |
 | [The time of the close](close-critical-path.md) | |
 | [Budgets against floods by members](flood-budgets.md) | |

@@ -1,7 +1,7 @@
 # Pacing and rate control
 
 Bulk data must not delay votes. The first part has today's rate control. The last has the transfer layer under it, and the two
-earlier controllers. The second has the traces that corrected the first of those.
+earlier controllers. The second has the traces that corrected the first of those. [full-links.md](full-links.md) adds the approved rate.
 
 - [Regulating the queue](#regulating-the-queue)
 - [What traces showed about the rate control](#what-traces-showed-about-the-rate-control)

@@ -1,0 +1,64 @@
+# Keeping slow links full during the uploads
+
+## Problem
+
+`large-model-links` took 62 to 79 s for 38 s of bytes, some hospitals ended 10 to 15 s after the median, and `foundation-tenth` sealed 167 batches for 120 hospitals.
+With a configured rate, a prototype had taken 46 s.
+
+## Method
+
+A patched build logged each direction's rate, estimate and flows every second, and each sample, seal and large message. The 32 cores were shared, at load averages of 100 to 1,500.
+That exaggerates stalls, which is how the first cause showed. The same patch ran in the simulator, with the scenario's links, two workstations a hospital and scaled bodies, for times without noise.
+
+## Why the rates were low
+
+| Trace | Cause | Change | Before | After |
+|---|---|---|---|---|
+| An uplink of 15 Mbit/s fell to 6.9 in one stall of 2 s, and stayed there for 100 s | Growth needs eight quiet samples in a row, of 0.4 s each. A sample needs q−1 busy connections, and spare shards use 18 of 39, so the estimate then froze | The approved rate is a floor until the link has held back 150 ms of data. It returns with the bytes that wait for tokens, and needs no sample | Last certificate after 107 s | Shards end after 31 s, in virtual time |
+| Downlinks of 40 Mbit/s granted 50 | Members give no samples. Without one, the rate grew to 5% above any throughput, and never fell | A queue that delays every chunk takes that gain back | Queue of 1.1 s, in virtual time | 0.13 s |
+| Uplinks of validators fell from 36 to 1 Mbit/s in `members-bytes` | They waited for the grants of full downlinks, and took those queues for their own | A grant states that the downlink is full. A sample in which three quarters of the paths wait for that has no queue | 38 and 72 s, load 540 | 35 and 39 s, load 330, with the previous row |
+
+The frozen estimate also explains the tails of single hospitals. It probably explains the model fetch that varied twofold too, but that was not traced.
+
+A link that is slower than approved is probed again after a delay that doubles up to a minute. At 10, 50 and 83% of the approved rate it stays full, and has a queue above 200 ms in 1 to 7 s of 100.
+**A hospital without an explicit approved rate has no such floor,** and an uplink that is faster than approved is found only by a dispersal to q−1 validators.
+
+| Failed | Why |
+|---|---|
+| A throughput of 97% counts as carried | A link 8% below the rate had a long queue in 23 s of 100. It is now 99% |
+| An uplink grows without samples while some path has no queue | It overshot to a queue of 575 ms, since nothing lowered it again |
+| An uplink ignores its queue whenever it has sent all grants, or the receiver's window is not full | With 4 validators whole messages are granted at once, so an own queue of 300 to 460 ms stayed |
+
+## Fewer batches
+
+| Case | Rule | Before | After |
+|---|---|---|---|
+| A batch takes longer than `grace_period` | It waits for uploads in progress, and after the last request for half the time since the roster: at least 5.25 s, and at most a quarter of a batch | 91 batches in `large-model-links` | 60 in each of 6 rounds |
+| Many members | The pause is at least a share of the time since the phase began, up to 5.25 s. The share is a sixtieth for each member of a validator, up to a half | 471 batches and 663 groups in `members-count` | 302 and 323 |
+
+- **My first rule followed the design,** and sealed nothing that would be in transit at the cutoff. With a pause of a quarter of a batch, one dropout would have delayed a member of `foundation`
+  by 170 s, by calculation. Only continuing arrivals now wait for the cutoff, whose lead allows for an earlier batch anyway.
+- **The interval was not the cause among members.** It was already 21 s. Requests came in clumps 1 to 4 s apart, and the pause was about 0.3 s. Scaling the interval by hospitals/n would have changed little,
+  and made the stated receipt time the deadline. The longer pause costs a hospital with a dropout up to 5 s for its receipts, in a round that waits for the deadline anyway.
+- A batch's time now leaves out failed validators. In `foundation`, three of them raise it from 19 to 65 s.
+- At a load of 650 to 1,000, one round of `members-count` lost 392 credits: its workstations were still uploading 23 s after the deadline. That build lacked the clock that slows under starvation.
+
+## The order on a link
+
+All figures are of `large-model-links` in virtual time, from the opening to the result. The shards alone end after 32.5 s.
+
+| Change | Seconds |
+|---|---|
+| The floor, and the spare shards of a hospital's last batch right behind the quorum's | 54.4 |
+| With [column blocks](column-blocks.md) | 47.6 |
+| Spare shards ahead of sums, at the sender and the receiver | 46.9 |
+| Replacements for late sums from different validators | **45.1** |
+| Or, not kept: waiting half a sum's time for late senders | 45.3 |
+| Both | 45.1 |
+
+Decoding had taken 33 s for 20 s of bytes for two reasons. The rates were frozen. And once k+f sums were announced, all neighbors of a late validator asked the same one, which then sent 40 sums instead of 19.
+Downlinks still idle for about 2 s between the sums and the stripes.
+
+**Large shards end one after another.** With equal turns, a full downlink ends all of them at once, and holds nearly all their bytes before it can verify one. Every second turn now goes to the shortest shard of 4 MiB or more.
+Half then end after 74% of the time, and the incomplete ones hold at most a quarter of the bytes, by calculation. I had expected 50%. A sender whose own link needs two thirds of that time ends 12% later; in a strict order it would be 67%.
+Its effect on a round was not timed alone.
