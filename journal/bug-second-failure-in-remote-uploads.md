@@ -17,7 +17,7 @@ The bounds counted from the deadline, while a workstation's work starts again wi
 | Case | Test |
 |---|---|
 | f gateways fail in a row under one small upload, 11 s apart | `deadline.TestUploadIsCreditedAfterFailuresOfFGatewaysInARow` |
-| The same under a check-in | `deadline.TestEachLiarRestartsTheBoundsOnce` shows that its bound restarts |
+| The same under a check-in | `deadline.TestLiarsThatFeignFailuresAddAtMostOneBound` shows that its bound restarts |
 | A standby returns 50 s into remote uploads of 85 s. The workstations cancel them, and its own bound had passed | `simulation.TestPhaseWaitsForAnOwnGatewayThatReturnsLateInRemoteUploads`. A standby now gets the time of the remote uploads, as its validator did |
 
 A trace of the first fix showed that a gateway that returns so late knows nothing of the longer bounds. It sealed each update at once, 13 batches for 24, until its slots were spent and
@@ -31,11 +31,12 @@ those k validators and of the hospital without a gateway. No rule therefore keep
 | Option | Crashes that cost credit | Longest hold of 19 liars at 1 Gbit/s and 100 Mbit/s, calculated |
 |---|---|---|
 | One bound, as before | A second one, late | 26 s, 97 s |
-| Restart it, up to three bounds in all | A fourth one, late | 78 s, 291 s |
 | Seal complete uploads at intervals, and add the time of one interval for each failure | None | About 5 and 10 minutes, and more batches on every downlink |
-| **Restart it once for each hospital** | None | 9 and 32 minutes |
+| Restart it once for each hospital, as built first | None | 9 and 32 minutes |
+| **Restart it at most one bound past the deadline** | One that comes later than that, during a repeated upload | 52 s, 194 s |
 
-Credit comes first, and a quorum can suspend the hospitals that the status names. A suspended hospital and a member restart nothing. Failures at the same time cost one restart.
+The first design, commit 03d903e2, put credit first. It let liars stretch a round over four periods, so the close bound no longer said anything useful. With the limit, a request survives
+any number of failures within the first bound, which includes the first failure at any time of its upload. A suspended hospital and a member restart nothing. Failures at the same time cost one restart.
 
 The first version counted every gateway that was not drained. Restarts of idle validators beside one liar then moved the close by 3 s, which
 `TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod` forbids. Only a gateway whose last heartbeat in service was busy counts now.

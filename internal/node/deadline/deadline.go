@@ -81,8 +81,7 @@ type Timer struct {
 	remoteSendTime    time.Duration
 	// wasBusy has the last statement of each gateway while it was in service.
 	wasBusy map[identity.GatewayIndex]bool
-	// failedHospitals have had a busy gateway fail after the deadline, the last one at lastFailureTime without pauses.
-	failedHospitals []identity.HospitalIndex
+	// lastFailureTime is the time from the deadline, without pauses, from which the bounds count.
 	lastFailureTime time.Duration
 	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
 	isGroupPending func() bool

@@ -124,7 +124,7 @@ func (timer *Timer) updateRemoteUploads() (isAnyMissing bool) {
 }
 
 // updateFailures restarts the bounds when a busy gateway fails after the deadline, because its workstations must repeat
-// all that it had not delivered. A liar can imitate that, so each hospital counts once, and a member never
+// all that it had not delivered. Liars can imitate that, so the start moves by at most that gateway's own bound
 // (journal/bug-second-failure-in-remote-uploads.md).
 func (timer *Timer) updateFailures() {
 	state := timer.state
@@ -141,29 +141,35 @@ func (timer *Timer) updateFailures() {
 		case !state.Committee.HasValidator(hospital), state.Membership.Hospitals[hospital].IsSuspended:
 		case !status.IsOutOfService && silence < timer.peers.ScaleTimeout(peers.OverdueTimeout):
 			timer.wasBusy[gateway] = status.IsBusyIn(state.Domain.Round, timer.phase)
-		case timer.wasBusy[gateway] && !slices.Contains(timer.failedHospitals, hospital):
-			timer.failedHospitals = append(timer.failedHospitals, hospital)
-			timer.lastFailureTime = max(timer.lastFailureTime, timer.getUsedGrace(now)-silence)
+		case timer.wasBusy[gateway]:
+			failureTime := min(timer.getUsedGrace(now)-silence, timer.computeInitialBound(gateway))
+			timer.lastFailureTime = max(timer.lastFailureTime, failureTime)
 		}
 	}
 }
 
 func (timer *Timer) computeBound(gateway identity.GatewayIndex) time.Duration {
+	bound := timer.computeInitialBound(gateway)
+	if !timer.state.Committee.HasValidator(gateway.GetHospital()) {
+		return bound // A member takes no other hospital's workstations.
+	}
+	return timer.lastFailureTime + bound
+}
+
+// computeInitialBound returns H.
+func (timer *Timer) computeInitialBound(gateway identity.GatewayIndex) time.Duration {
 	state := timer.state
 	hospital := &state.Membership.Hospitals[gateway.GetHospital()]
-	bound := timer.bounds.GetUploadBound(hospital)
 	if timer.phase == protocol.PhaseCheckIn {
-		bound = timer.bounds.GetCheckInBound(hospital, state.CountExpected(gateway.GetHospital()))
+		return timer.bounds.GetCheckInBound(hospital, state.CountExpected(gateway.GetHospital()))
 	}
-	if !state.Committee.HasValidator(gateway.GetHospital()) {
-		return bound
-	}
-	if timer.phase == protocol.PhaseSubmit {
+	bound := timer.bounds.GetUploadBound(hospital)
+	if state.Committee.HasValidator(gateway.GetHospital()) {
 		// At most f hospitals spread over the other 2f+1 validators, so none takes more than the largest one has. A
 		// standby gets that time too, because its workstations cancel their remote uploads when it returns.
 		bound += max(timer.remoteSendTime, timer.bounds.GetRemoteUploadTime(hospital, timer.remoteUploadCount))
 	}
-	return timer.lastFailureTime + bound
+	return bound
 }
 
 // GetBound implements gateway.Timer.

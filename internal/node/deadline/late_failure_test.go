@@ -32,7 +32,7 @@ func TestUploadIsCreditedAfterFailuresOfFGatewaysInARow(t *testing.T) {
 }
 
 // Three liars never drain. Each interruption stops the messages of one liar for 4 s.
-func TestEachLiarRestartsTheBoundsOnce(t *testing.T) {
+func TestLiarsThatFeignFailuresAddAtMostOneBound(t *testing.T) {
 	const validatorCount, firstLiar, second, bound = 10, 7, time.Second, 19 * time.Second
 	type interruption struct {
 		liar  int
@@ -42,8 +42,8 @@ func TestEachLiarRestartsTheBoundsOnce(t *testing.T) {
 		interruptions []interruption
 		lastRestart   time.Duration
 	}{
-		"each in turn":   {[]interruption{{7, 15 * second}, {8, 30 * second}, {9, 45 * second}}, 45 * second},
-		"one repeatedly": {[]interruption{{7, 10 * second}, {7, 20 * second}}, 10 * second},
+		"each in turn":   {[]interruption{{7, 15 * second}, {8, 30 * second}, {9, 45 * second}}, bound},
+		"one repeatedly": {[]interruption{{7, 10 * second}, {7, 25 * second}}, bound},
 		"all at once":    {[]interruption{{7, 10 * second}, {8, 10 * second}, {9, 10 * second}}, 10 * second},
 	} {
 		for _, phase := range []protocol.Phase{protocol.PhaseCheckIn, protocol.PhaseSubmit} {

@@ -28,7 +28,7 @@ var lateRequestBugs = []bug{{
 	original: "return timer.lastFailureTime + bound", replacement: "return bound",
 	detectors: []string{"node/deadline.TestUploadIsCreditedAfterFailuresOfFGatewaysInARow"},
 }, {
-	name: "a liar restarts the bounds repeatedly", file: "node/deadline/drain.go",
-	original: "slices.Contains(timer.failedHospitals,", replacement: "slices.Contains(timer.failedHospitals[:0],",
-	detectors: []string{"node/deadline.TestEachLiarRestartsTheBoundsOnce"},
+	name: "liars restart the bounds without a limit", file: "node/deadline/drain.go",
+	original: "-silence, timer.computeInitialBound(gateway))", replacement: "-silence, time.Hour)",
+	detectors: []string{"node/deadline.TestLiarsThatFeignFailuresAddAtMostOneBound"},
 }}

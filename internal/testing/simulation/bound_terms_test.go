@@ -85,7 +85,12 @@ func TestStatedBoundsFitTheDefaultPeriod(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, row := range [][2]boundTerms{{fast, slow}, {fast.addFloods(fastLink), slow.addFloods(slowLink)}} {
+	flooded := [2]boundTerms{fast.addFloods(fastLink), slow.addFloods(slowLink)}
+	restarted := flooded
+	for index := range restarted {
+		restarted[index].grace *= 2
+	}
+	for _, row := range [][2]boundTerms{{fast, slow}, flooded, restarted} {
 		totals := fmt.Sprintf("| **%.0f s** | **%.0f s** |",
 			row[0].getCloseBound().Seconds(), row[1].getCloseBound().Seconds())
 		if !strings.Contains(string(page), totals) {

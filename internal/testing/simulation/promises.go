@@ -172,9 +172,11 @@ func (world *world) checkCloseBound() {
 		return
 	}
 	connectedAt = max(connectedAt, round.investigatedAt-time.Duration(settings.CheckInTimeout))
+	checkInHold, uploadHold := world.computeHolds()
 	if round.roster == nil {
-		requireWithin("its first check-in", round.admittedAt,
-			world.extendToLastFailure(round.admittedAt, time.Duration(settings.CheckInTimeout))+limits.roster)
+		checkInTime := time.Duration(settings.CheckInTimeout)
+		checkInTime += min(world.measureLastFailure(round.admittedAt+checkInTime), checkInHold)
+		requireWithin("its first check-in", round.admittedAt, checkInTime+limits.roster)
 		requireWithin("the roster notices", world.findQuorumSendTime(protocol.PayloadRosterNotice), limits.step)
 		return
 	}
@@ -182,7 +184,8 @@ func (world *world) checkCloseBound() {
 	if settings.RoundPeriod > 0 {
 		submitTime = max(submitTime, time.Duration(settings.RoundPeriod)+2*maxClockSkew)
 	}
-	requireWithin("its roster", round.sealedAt, world.extendToLastFailure(round.sealedAt, submitTime)+limits.close)
+	submitTime += min(world.measureLastFailure(round.sealedAt+submitTime), uploadHold)
+	requireWithin("its roster", round.sealedAt, submitTime+limits.close)
 	requireWithin("its close", round.closedAt, limits.recovery)
 	requireWithin("the result votes", world.findQuorumSendTime(protocol.PayloadResult), limits.step)
 	if round.closedAt == 0 {
@@ -190,18 +193,23 @@ func (world *world) checkCloseBound() {
 	}
 }
 
-// extendToLastFailure returns the time from start to the deadline after timeout, or to the last fault that has stopped
-// or cut off a gateway since, because that restarts the term G.
-func (world *world) extendToLastFailure(start, timeout time.Duration) time.Duration {
+// measureLastFailure returns the time from deadline to the last fault that has stopped or cut off a validator or its
+// standby since, or 0. The term G counts from that fault.
+func (world *world) measureLastFailure(deadline time.Duration) (delay time.Duration) {
+	hasValidator := func(target int) bool {
+		key := world.getMachine(target).getSite().key.GetPublicKey()
+		return world.history.getCurrentCommittee().FindIndex(key) >= 0
+	}
 	for index, fault := range world.schedule.Faults {
 		switch fault.Kind {
 		case FaultCrash, FaultWipe, FaultRollback, FaultPause, FaultIsolation, FaultSendFailure:
-			if len(fault.Targets) > 0 {
-				timeout = max(timeout, world.result.FaultStarts[index]-start)
+			start := world.result.FaultStarts[index]
+			if start > deadline && slices.ContainsFunc(fault.Targets, hasValidator) {
+				delay = max(delay, start-deadline)
 			}
 		}
 	}
-	return timeout
+	return delay
 }
 
 // sentPayload is a payload that its honest author has sent. A crash of the author may lose it.
