@@ -8,6 +8,10 @@ import (
 // maxSplitBackoff replaces maxBackoff while the validators have no quorum and an own gateway holds the request.
 const maxSplitBackoff = 30 * time.Second
 
+// maxIsolatedCount isolated remote gateways end the hedged search while the own one is not ready either. Beside a
+// quorum, fewer than one search in 27 finds as many first, and the probes of an outage then complete it.
+const maxIsolatedCount = 3
+
 // backoff spaces retries by delays that double from hedgeDelay to maxBackoff.
 type backoff struct {
 	retryAt    time.Time
@@ -36,19 +40,22 @@ func (operation *Operation) extendOutageBackoff(now time.Time) {
 // handshake, and those in progress at its end would delay the validators' own. The own gateway's heartbeats report that
 // end, so the other gateways matter only if it stays isolated.
 func (operation *Operation) getOutageRetryTime() time.Time {
-	isHeld := slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
-		return open.IsAtOwnGateway() && !open.silentSince.IsZero() && !open.isOnlyLate
-	})
-	if isHeld && operation.isSplitConfirmed {
+	if operation.isolatedCount > 0 && operation.isHeldByUnreadyGateway() {
 		return operation.splitRetryAt
 	}
 	return operation.outageBackoff.retryAt
 }
 
+func (operation *Operation) isHeldByUnreadyGateway() bool {
+	return slices.ContainsFunc(operation.attempts, func(open *Attempt) bool {
+		return open.IsAtOwnGateway() && !open.silentSince.IsZero() && !open.isOnlyLate
+	})
+}
+
 // excuseSplit takes the duration for which an own gateway was not ready. If no other one was either, the validators'
 // timers have paused, so the deadlines move too. Every request would otherwise be repeated elsewhere after the split.
 func (operation *Operation) excuseSplit(duration time.Duration) {
-	if !operation.isInOutage || !operation.isSplitConfirmed {
+	if !operation.isInOutage || operation.isolatedCount == 0 {
 		return
 	}
 	operation.endOutage() // A gateway that alternates gains no more time until another search has failed.

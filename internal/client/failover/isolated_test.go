@@ -107,3 +107,20 @@ func TestRequestStaysAtTheOwnGatewayAfterASplitForTheRestOfItsTimeout(t *testing
 		t.Errorf("the attempts are %v, expected %v", result.attempts, expected)
 	}
 }
+
+func TestSearchBesideIsolatedValidatorsIsGradualAndFindsTheQuorum(t *testing.T) {
+	runSearch := func(timeout time.Duration) *trace {
+		driver := newScriptedDriver(60)
+		driver.setBehavior(stalled, 0, 1)
+		driver.setBehavior(isolated, 1, 10)
+		driver.runAfter(latency, func() { driver.machine.operations[0].attempts[0].RecordSilence(driver.now, true) })
+		return driver.runOperation(timeout)
+	}
+	if probes, maxCount := runSearch(silenceTimeout+hedgeDelay).probes, 2*maxIsolatedCount+1; len(probes) > maxCount {
+		t.Errorf("the search begins with the probes %v, expected at most %d", probes, maxCount)
+	}
+	// The validators wait 10 s for the workstations of an isolated gateway.
+	if result := runSearch(10 * time.Second); !result.isSettled {
+		t.Errorf("the probes %v have found no ready gateway within 10s", result.probes)
+	}
+}

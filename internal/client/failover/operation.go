@@ -80,9 +80,10 @@ type Operation struct {
 	// isInOutage is set from the time that a selection finds no gateway until a remote one is ready again.
 	isInOutage    bool
 	outageBackoff backoff
-	// splitRetryAt replaces the time of outageBackoff in a split, which an isolated remote gateway confirms.
+	// splitRetryAt replaces the time of outageBackoff in a split.
 	outageStartedAt, splitRetryAt time.Time
-	isSplitConfirmed              bool
+	// isolatedCount counts the probes that have found a remote gateway isolated, since the end of the last outage.
+	isolatedCount int
 }
 
 // Output lists the work that a driver must start.

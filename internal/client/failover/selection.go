@@ -72,6 +72,9 @@ func (operation *Operation) selectGateways(now time.Time, output *Output) {
 		remote = operation.listRemoteCandidates(topology)
 	}
 	searched := limitSearch(remote, len(topology.Validators))
+	if operation.isolatedCount >= maxIsolatedCount && operation.isHeldByUnreadyGateway() {
+		searched = slices.DeleteFunc(searched, func(listed *candidate) bool { return listed.state == candidateUnknown })
+	}
 	order := append(operation.updateLocalCandidates(now, topology, output), searched...)
 	operation.startReadyAttempts(now, order, output)
 	if operation.countMissingAttempts(false) <= 0 {
@@ -244,7 +247,7 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 	// A gateway with a slow link or a hung disk is not ready so that its standby serves, but it may still earn credit.
 	isFallback := verdict == VerdictIsolated && probed.isLocal && (operation.isInOutage || operation.request.IsDownload)
 	if verdict == VerdictIsolated && !probed.isLocal {
-		operation.isSplitConfirmed = true
+		operation.isolatedCount++
 	}
 	if verdict != VerdictSucceeded && !isFallback {
 		probed.state = candidateProbeFailed
@@ -261,7 +264,7 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 // endOutage repeats the search from the start of the order, so that the hospital's workstations meet at one gateway.
 func (operation *Operation) endOutage() {
 	operation.isInOutage = false
-	operation.isSplitConfirmed = false
+	operation.isolatedCount = 0
 	for _, listed := range operation.candidates {
 		switch {
 		case listed.state != candidateProbeFailed:
