@@ -97,7 +97,13 @@ func (process *process) setAccess(access *core.Access) {
 	if process.access == nil || process.access.Context.Domain.Round != context.Domain.Round {
 		threshold := context.Committee.GetThreshold()
 		shardBytes := field.ElementSize * process.world.getUpdateLength() / threshold
-		process.getEndpoint().Link.StartRound(shardBytes * process.world.getBodyScale(wire.KindShardDelivery))
+		scale := process.world.getBodyScale(wire.KindShardDelivery)
+		process.getEndpoint().Link.StartRound(shardBytes * scale)
+		// An unlimited link is not paced.
+		if hospital := process.getSite().hospital; hospital.LinkBytesPerSecond > 0 {
+			approvedRate := host.UsableShare * host.Rate(hospital.ApprovedMbitPerSecond) * 1e6 / 8
+			process.getEndpoint().Link.SetApprovedRate(approvedRate * host.Rate(scale))
+		}
 	}
 	process.access = access
 }
