@@ -18,13 +18,27 @@ Columns are independent codewords, so the rule of k+f digests holds for any rang
 | The rows stay contiguous | Interleaved rows, which make a stripe one range of the vector | Shards would no longer share the memory of the vector |
 | A stripe holds coordinates | Packed elements | The low digit would take 15.5 bits whatever its value |
 
-A row starts at any offset, and the mask kernel at multiples of 1,024. At 5 million parameters a single stripe would so waste a quarter of its expansion. Adjacent stripes are expanded together, which leaves a calculated 3%.
+A row starts at any offset, and the mask kernel at multiples of 1,024. At 5 million parameters a single stripe so takes 21% longer to expand. Adjacent stripes are expanded together, which leaves 2 to 6% (best of five runs on one core).
 
 Taking over a stripe now costs bytes. **First version:** a validator did so as soon as its quota was done, while the announcements were still in transit, and each fetched one stripe too many.
 It now waits 50 ms, and for the stripes that are on their way. Liars can stall each single stripe, so after a timeout it fetches all that remain. That timeout first started after the own quota, which would have added 1.4 s to
 the close bound. It now overlaps the quota.
 
 **A bug that the simulator found:** the repeated digests are 2 KB, so their interval followed the estimated rate. With a tiny estimate it was 111 s, and a restarted validator stalled the close. It is now at most 4 s.
+
+## The order on an uplink
+
+`large-model-links` in the simulator with rated links; seconds from the start of the round until the last validator has all stripes, one run each:
+
+| | 31 bits | 15 bits |
+|---|---|---|
+| Stripes precede sums | 46.1 | 26.9 |
+| And late senders are replaced only after half the time of the sums | 45.8 | 26.4 |
+| After the whole time | 44.5 | 27.0 |
+| **A sum that leaves after k+f announcements precedes stripes** | 44.0 | 25.0 |
+| And replacement after half the time | 42.6 | 25.7 |
+
+**Wrong guess:** that the replacements of late senders caused the tail. The last sums starved behind the stripes of their senders. The delay gains in one column and loses in the other, so it was not kept.
 
 ## Validators on slow links
 
@@ -55,4 +69,21 @@ Core-seconds at 100 million parameters and 15 bits, scaled from one run at 25 mi
 | 0.5, for all columns | 0.5 | 0.4 | 0.1 | 0.03 | 0.2 | 0.25 |
 
 **Applying each stripe as it arrives was not built.** The norm of the whole aggregate decides the scale of the step, and a stripe spans all rows, so no prefix of the file is final before the last one.
-It could hide about half a second. The disk takes longer. The step now overwrites the model and the optimizer's state, which saves one model size, or three with FedAdam.
+The step overwrites the model and the optimizer's state instead, which saves one model size, or three with FedAdam.
+
+`large-model-memory` with 15 bits, two rounds of one run each. Other jobs shared the cores and the disk, and other changes lie between the rows, so only the traces below isolate a cause.
+
+| | Load average | `close_s` | Memory, GB |
+|---|---|---|---|
+| Column blocks and the running sum | 1,055 | 9.4, 10.9 | 1.7, 1.9 |
+| In place; a packed aggregate; each file is written once it is hashed | 159 | 5.0, 5.2 | 1.6, 1.7 |
+| The model is read with the early sum | 309; 260 | 8.8, 5.8; 6.1, 7.1 | 1.7, 2.0; 1.6, 1.6 |
+| Each stripe is decoded when it is known | 436 | 3.3, 3.5 | 1.5, 1.6 |
+
+A trace before the last row had all stripes at 0.33 s, the aggregate at 0.91, the next model at 1.06, both hashes at 1.46, and the syncs at 4.09 s.
+Seven validators write 3.6 GB to one disk, which took `dd` 2.4 to 5.2 s. That now binds. The round with 2.0 GB had a second batch's egress.
+
+## At full size
+
+`foundation` with 15 bits and three dead validators, one round on 50 machines, before the last three changes above: `close_s` was 8.2 s, and the largest validator used 2.2 GB.
+The median validator had decoded its quota after 1.5 s and had the aggregate after 4.0 s, and the result followed at 6.5 s.

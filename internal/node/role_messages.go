@@ -83,8 +83,9 @@ func (manager *roleManager) routeValidatorMessage(
 		}
 	case wire.KindStripeRequest:
 		request := wire.GetHeader[protocol.StripeReference](message)
-		manager.endedStripes.HandleRequest(key, request)
-		roles.aggregator.StripeServer.HandleRequest(key, request)
+		// Below the next round's shards, a late stripe would block its connection until they have all been sent.
+		manager.endedStripes.HandleRequest(key, request, wire.PriorityQuorum)
+		roles.aggregator.StripeServer.HandleRequest(key, request, wire.PriorityRound)
 	case wire.KindStripeDigest, wire.KindStripe:
 		reference := wire.GetHeader[protocol.StripeReference](message)
 		if target, _ := manager.findAggregator(key, reference.Round); target != nil {

@@ -23,7 +23,9 @@ type StripeServer struct {
 }
 
 // HandleRequest answers a validator of the round that asks for a known stripe. server may be nil.
-func (server *StripeServer) HandleRequest(from identity.PublicKey, request *protocol.StripeReference) {
+func (server *StripeServer) HandleRequest(
+	from identity.PublicKey, request *protocol.StripeReference, priority wire.Priority,
+) {
 	if server == nil || request.Round != server.roundNumber || uint(request.Index) >= uint(len(server.contents)) {
 		return
 	}
@@ -31,11 +33,10 @@ func (server *StripeServer) HandleRequest(from identity.PublicKey, request *prot
 	if content != nil && validatorIndex >= 0 {
 		reference := protocol.StripeReference{Round: request.Round, Index: request.Index}
 		message := wire.NewMessage(wire.KindStripe, reference).WithBody(content)
-		// Below the next round's shards, a late stripe would block its connection until they have all been sent. Only
-		// this source's share of all stripes has priority, because a peer can ask at will.
+		// Only this source's share of all stripes has priority, because a peer can ask at will.
 		if server.servedCounts[validatorIndex]*server.committee.GetThreshold() < len(server.contents) {
 			server.servedCounts[validatorIndex]++
-			message = message.WithPriority(wire.PriorityQuorum)
+			message = message.WithPriority(priority)
 		}
 		server.host.Send(from, message)
 	}
