@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,6 +54,7 @@ type ledgerState struct {
 	RosterCount, CreditCount int
 	SampleCount              uint64
 	Adjustments              adjustments
+	Accountant               accountant
 	// HospitalSampleCounts splits SampleCount by hospital.
 	HospitalSampleCounts map[string]uint64
 	// genesisSettings give the default sample quota until the log states each quota.
@@ -74,6 +76,7 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 		Hospitals: map[string]auditlog.Hospital{}, Workstations: map[string]*enrollment{},
 		genesisSettings: genesis.parsed.Membership.Settings, investigations: map[uint64]*investigation{},
 	}
+	state.Accountant.Terms = getTerms(state.genesisSettings.GetBudget(0))
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.Hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
@@ -148,7 +151,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 		return fmt.Errorf("round %d has update_bits=%d with %d mask layers, expected none, or %d with one",
 			opening.Round, opening.UpdateBits, opening.MaskLayerCount, membership.PackedUpdateBits)
 	}
-	if err := state.checkInvestigations(); err != nil {
+	if err := cmp.Or(state.checkInvestigations(), state.Accountant.openRound(opening)); err != nil {
 		return err
 	}
 	state.Domain.Round = opening.Round
@@ -262,7 +265,7 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 	case result.Time.Before(state.Time) && state.RoundProtocol < firstCorrectingProtocol:
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.Time)
 	}
-	if err := state.checkAdjustments(result); err != nil {
+	if err := cmp.Or(state.checkAdjustments(result), state.Accountant.endRound(result)); err != nil {
 		return err
 	}
 	state.Stage, state.Time = stageEnded, result.Time
@@ -283,6 +286,9 @@ func (state *ledgerState) checkDecision(decision *auditlog.Decision) error {
 		approvalCount < quorum {
 		return fmt.Errorf("proposal %d is applied with the approval of %d hospitals, expected at least %d",
 			decision.Proposal, approvalCount, quorum)
+	}
+	if decision.Outcome == auditlog.OutcomeApplied {
+		state.Accountant.HasDecision = true
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -23,17 +24,21 @@ type Report struct {
 	OverdueVerdictCount int64 `json:"overdue_verdicts"`
 	// WitnessedEntryCount is the length of the prefix whose cosignatures satisfy the witness policy, if there is one.
 	WitnessedEntryCount int64 `json:"witnessed_entries"`
+	// Privacy is nil if no round had differential privacy.
+	Privacy *PrivacyReport `json:"privacy,omitempty"`
 	// Warning is empty unless some files repeat entries of the log, as after an interrupted Compress.
 	Warning string `json:"warning,omitempty"`
 }
 
 // Verify checks the log in directory: the quorum of its checkpoint across all changes of validators, the Merkle
 // root, each contribution's signature under the key that its workstation had in that round, one credit for each
-// workstation and round, each round's counts, and that the log supports each verdict of an investigation.
-// It also checks the indexes, and each other file that holds entries.
+// workstation and round, each round's counts, the privacy budget, and that the log supports each verdict of an
+// investigation. It also checks the indexes, and each other file that holds entries.
 // A negative verdict wraps ErrTampered or ErrIncomplete.
 func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, error) {
 	report := &Report{}
+	var delta auditlog.Decimal
+	var uncoveredReleaseCount int64
 	countEntry := func(_ *replay, entry entry, _ []byte) {
 		switch body := entry.body.(type) {
 		case *auditlog.Contribution:
@@ -44,7 +49,12 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 			} else {
 				report.OverdueVerdictCount++
 			}
+		case *auditlog.RoundOpen:
+			delta = cmp.Or(body.Delta, delta)
 		case *auditlog.RoundResult:
+			if body.Budget == nil && body.Outcome != auditlog.OutcomeAborted {
+				uncoveredReleaseCount++
+			}
 			if body.IsSkipped() {
 				report.SkippedRoundCount++
 			}
@@ -60,6 +70,7 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 	}
 	if err := replayDirectory(ctx, genesis, directory, countEntry, func(replay *replay) error {
 		report.Checkpoint, report.Epoch = newCheckpoint(replay.head), replay.head.Epoch
+		report.Privacy = replay.state.Accountant.newReport(delta.GetValue(), uncoveredReleaseCount)
 		report.WitnessedEntryCount = genesis.witnessed.size
 		names, err := replay.checkRedundantFiles(ctx)
 		if len(names) > 0 {

@@ -29,7 +29,7 @@ test-python lint-python:
 	@echo "Skipped the Python $(if $(filter test-%,$@),tests,linters): $(PYTHON) is not Python 3.11 or later with the venv module."
 endif
 
-test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch, Flower and Opacus (installs 6 GB)
+test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch and Flower (installs 6 GB)
 	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q python/tests/frameworks
 	$(call check-types,$(EXAMPLE_ENVIRONMENT))
 

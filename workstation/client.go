@@ -51,6 +51,8 @@ type Config struct {
 	// AllowedPrivacy, unless it is empty, lists the only privacy policies under which the client checks in. The
 	// hospital must also have accepted the policy.
 	AllowedPrivacy []string
+	// Accounting is required under the policy "differential".
+	Accounting Accounting
 	// HospitalKey is the public key of the hospital's validator or gateway. It is needed only if that key has been
 	// replaced, and the new one then accepts a weaker privacy policy.
 	HospitalKey string

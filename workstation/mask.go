@@ -44,6 +44,9 @@ func (update *Update) GetClipping() *Clipping { return update.clipping }
 // masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
 // most. A file that does not match the model or has a value that is not finite gives OutcomeRefused and uses no
 // secret, so a corrected file may follow. Under the policy "cohort", so does an update that would be clipped.
+//
+// Under "differential", Mask adds the workstation's share of the noise and charges its accountant. With the unit
+// "patient", trained holds the F64 sum of the patients' clipped steps, as docs/training.md describes.
 func (round *Round) Mask(trained []byte) (*Update, error) {
 	global := round.getCachedModel()
 	if global == nil {
@@ -53,6 +56,11 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	var clipping model.Clipping
 	update, err := round.maskBuffer(func(encoded []int32, weight model.Weight) (err error) {
 		encoding := round.participation.GetEncoding()
+		if encoding.HasNoise() {
+			clipping, err = round.opening.Manifest.EncodeNoisyUpdate(encoded, global, trained, encoding, weight,
+				round.participation.GetCheckIn().CheckIn.SampleCount, rand.Reader)
+			return err
+		}
 		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, rand.Reader)
 		return cmp.Or(err, round.checkClipping(clipping))
 	})
@@ -77,9 +85,12 @@ func (round *Round) ListNormLimits(global []byte) (map[string]float64, error) {
 // MaskEncoded is Mask for an update that is already encoded. It needs no model and clips nothing. fill
 // receives GetParameterCount zeros, writes values whose L2 norm is at most Roster.NormBudget, and must not keep the
 // slice. With update_bits=15 each value has a limit too, which is at least Roster.EncodedLimit, and validators rotate
-// the sum back before they apply it.
+// the sum back before they apply it. The policy "differential" refuses it.
 func (round *Round) MaskEncoded(fill func(encoded []int32)) (*Update, error) {
 	return round.maskBuffer(func(encoded []int32, _ model.Weight) error {
+		if round.opening.Settings.IsDifferential() {
+			return errors.New("privacy=differential needs Mask, because MaskEncoded adds no noise")
+		}
 		clear(encoded)
 		fill(encoded)
 		return nil
@@ -98,6 +109,9 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 	err = encode(encoded, weight)
 	if err == nil {
 		masked, err = round.participation.Mask(encoded)
+	}
+	if err == nil {
+		err = round.client.privacy.accountant.chargeRound(round.opening)
 	}
 	if err != nil {
 		bufferPool.Put(buffer)

@@ -12,8 +12,9 @@ import (
 
 // privacyRules decides under which policies a client checks in.
 type privacyRules struct {
-	source  submission.AcceptanceSource
-	allowed []string
+	source     submission.AcceptanceSource
+	allowed    []string
+	accountant *accountant
 }
 
 func newPrivacyRules(config Config, hospital string) (rules privacyRules, err error) {
@@ -30,7 +31,8 @@ func newPrivacyRules(config Config, hospital string) (rules privacyRules, err er
 			return rules, fmt.Errorf("hospital_key: %w", err)
 		}
 	}
-	return rules, nil
+	rules.accountant, err = newAccountant(config.Accounting)
+	return rules, err
 }
 
 // checkPrivacy returns the result of Round.CheckPrivacy for the workstation with name.
@@ -45,7 +47,7 @@ func (client *Client) checkPrivacy(opening *submission.Opening, name string) err
 	case !opening.Settings.NewCohortFilter()(name):
 		return fmt.Errorf("the ledger has privacy=cohort, and workstation %q is not in the cohort", name)
 	}
-	return nil
+	return client.privacy.accountant.checkRound(opening)
 }
 
 // checkClipping refuses a clipped update under membership.PrivacyCohort. Its factor would be a weight that changes
@@ -60,8 +62,8 @@ func (round *Round) checkClipping(clipping model.Clipping) error {
 		"statistics_limit", clipping.Norm, settings.NormLimit, clipping.StatisticsFactor)
 }
 
-// GetPrivacy returns the round's privacy policy: "exact", "cohort", or "undecided" after the upgrade of a ledger that
-// added noise.
+// GetPrivacy returns the round's privacy policy: "exact", "cohort", "differential", or "undecided" after the upgrade of
+// a ledger that added noise.
 func (round *Round) GetPrivacy() string { return string(round.opening.Settings.GetPrivacy()) }
 
 // CheckPrivacy returns why the round's policy keeps this workstation out, or nil. CheckIn then has OutcomeRefused and

@@ -46,7 +46,7 @@ type Roster struct {
 	NormLimit float64
 	// NoiseRatio is always 0.
 	//
-	// Deprecated: Updates get no noise.
+	// Deprecated: The setting noise_ratio no longer exists.
 	NoiseRatio float64
 	// NormBudget is the largest L2 norm that Round.MaskEncoded accepts.
 	NormBudget uint64

@@ -193,7 +193,7 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*proto
 	request.IsRepeated = attempt.state.IsRepeatedUpload()
 	attempt.client.pool.mutex.Unlock()
 	// The norm says something about the training data, so only the own hospital learns it, and only if it is needed.
-	if attempt.isAtOwnGateway() && update.round.opening.Settings.NormLimit == 0 {
+	if attempt.isAtOwnGateway() && update.round.opening.Settings.HasAdaptiveLimits() {
 		request.NormLevels = update.normLevels
 	}
 	return attempt.call(ctx, request)

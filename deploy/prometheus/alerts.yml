@@ -175,8 +175,15 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The privacy policy is undecided, or this hospital has not accepted it, so it earns nothing.
+          summary: The privacy policy is undecided, out of budget or not accepted by this hospital, so it earns nothing.
           fix: Run 'fedledger doctor', which states the cause and the command that ends it.
+
+      - alert: FedledgerPrivacyBudgetLow
+        expr: fedledger_privacy_remaining_rounds <= 10 > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Rounds that still fit the privacy budget: {{ $value }}."
+          fix: Export the model, or run 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT'.
 
       - alert: FedledgerApprovalRequested
         expr: fedledger_proposals_awaiting_approval > 0

@@ -113,6 +113,9 @@ tests:
       - {series: 'fedledger_paused{instance="restarted"}', values: 0x40}
       - {series: 'fedledger_own_privacy_obstacle{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_own_privacy_obstacle{instance="refusing"}', values: 1x40}
+      - {series: 'fedledger_privacy_remaining_rounds{instance="healthy"}', values: 11x40}
+      - {series: 'fedledger_privacy_remaining_rounds{instance="low-budget"}', values: 10x40}
+      - {series: 'fedledger_privacy_remaining_rounds{instance="refusing"}', values: 0x40}
       - {series: 'fedledger_own_suspended{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_own_suspended{instance="suspended"}', values: 1x40}
       - {series: 'fedledger_proposals_awaiting_approval{instance="healthy"}', values: 0x40}
@@ -149,6 +152,7 @@ tests:
           - {labels: '{alertname="FedledgerCreditLow", instance="intermittent"}', value: 1}
           - {labels: '{alertname="FedledgerSuspended", instance="suspended"}', value: 1}
           - {labels: '{alertname="FedledgerPrivacyPolicy", instance="refusing"}', value: 1}
+          - {labels: '{alertname="FedledgerPrivacyBudgetLow", instance="low-budget"}', value: 1}
           - {labels: '{alertname="FedledgerApprovalRequested", instance="proposal"}', value: 1}
     alert_rule_test:
       - alertname: FedledgerWorkstationLosingCredit

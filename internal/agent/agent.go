@@ -138,6 +138,10 @@ func newAgent(options Options) (*agent, error) {
 		return nil, err
 	}
 	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
+	accounting, err := options.loadAccounting(configuration)
+	if err != nil {
+		return nil, err
+	}
 	client, err := directory.newClient(workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
@@ -147,6 +151,7 @@ func newAgent(options Options) (*agent, error) {
 		Address:        configuration.ValidatorAddress,
 		BootstrapPeer:  configuration.BootstrapPeer,
 		AllowedPrivacy: configuration.AllowedPrivacy,
+		Accounting:     accounting,
 		HospitalKey:    configuration.HospitalKey,
 		Logger:         logger,
 		SaveTrust:      options.saveTrust,

@@ -25,6 +25,7 @@ const configVersion = 1
 //
 //	config.toml, identity.key, genesis.json
 //	trust.json         the verified epochs, the validators' addresses and the checkpoints of the last receipts
+//	privacy-budget.json  what the workstation has spent under differential privacy; never restore an older one
 //	tasks.json         the failing background tasks; usually absent
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	held-update        while the agent is stopped: a credited update whose round may be repeated
@@ -43,6 +44,9 @@ type Config struct {
 	BootstrapPeer    string     `toml:"bootstrap_peer" comment:"KEY@HOST:PORT of a current validator. Needed only if those of the genesis file have all moved."`
 	SampleCount      uint32     `toml:"sample_count" comment:"The number of training samples, until the trainer reports one. With 0, the first round trains before it checks in."`
 	AllowedPrivacy   []string   `toml:"allowed_privacy" comment:"If not empty, the only privacy policies under which the workstation takes part, such as ['cohort']."`
+	PrivacyUnit      string     `toml:"privacy_unit" comment:"If not empty, the only unit of differential privacy under which the workstation takes part."`
+	MaxEpsilon       float64    `toml:"max_epsilon" comment:"If not 0, the workstation takes part only with differential privacy, and up to this total."`
+	Delta            float64    `toml:"delta" comment:"The delta of max_epsilon, or 0 for 1e-5."`
 	HospitalKey      string     `toml:"hospital_key" comment:"The hospital's public key. Needed only if it was replaced, and the new one accepts a weaker privacy policy."`
 	LogLevel         slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 }

@@ -41,6 +41,8 @@ type Record struct {
 	// WeightCap is the most samples that count in the round's mean. It and Clipping are set once the update is masked.
 	WeightCap uint64                `json:"weight_cap,omitempty"`
 	Clipping  *workstation.Clipping `json:"clipping,omitempty"`
+	// PrivacyBudget includes the round's update. It is nil without differential privacy.
+	PrivacyBudget *workstation.PrivacyBudget `json:"privacy_budget,omitempty"`
 	// Result is nil until the round has ended and Outcome is final.
 	Result *workstation.Result `json:"result,omitempty"`
 	// PendingRounds lists the earlier rounds whose records had no Result when this round started.

@@ -259,6 +259,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
 		work.record.WeightCap = work.weightCap
+		work.recordBudget()
 		work.trained = trained
 		work.reportLosses(trained)
 	}

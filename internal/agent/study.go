@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/wire/canonical"
 	"tavora.example/fedledger/workstation"
 )
@@ -21,12 +22,17 @@ func listStudyFields(round *workstation.Round) []taskField {
 	for _, rule := range round.ListTensorRules() {
 		ruleLetters = append(ruleLetters, rule[0])
 	}
+	patientClipNorm := ""
+	if budget := round.GetPrivacyBudget(); budget != nil && budget.Unit == string(differential.Patient) {
+		patientClipNorm = strconv.FormatFloat(budget.ClipNorm, 'g', -1, 64)
+	}
 	return []taskField{
 		{"FEDLEDGER_RULES", "Fedledger-Rules", string(ruleLetters)},
 		{"FEDLEDGER_CONFIGURATION", "Fedledger-Configuration", formatConfiguration(round.GetConfiguration())},
 		{"FEDLEDGER_MODEL_DIGEST", "Fedledger-Model-Digest", round.GetModelDigest()},
 		{"FEDLEDGER_APPLIED_ROUNDS", "Fedledger-Applied-Rounds", strconv.FormatUint(round.GetAppliedRoundCount(), 10)},
 		{"FEDLEDGER_METRICS", "Fedledger-Metrics", strings.Join(round.ListMetricNames(), ",")},
+		{"FEDLEDGER_PATIENT_CLIP_NORM", "Fedledger-Patient-Clip-Norm", patientClipNorm},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
@@ -70,6 +71,9 @@ type RoundOpen struct {
 	MaskLayerCount int `json:"mask_layer_count,omitempty"`
 	// UpdateBits is 15 if the round packs its updates, and otherwise absent.
 	UpdateBits int `json:"update_bits,omitempty"`
+	// Budget is the accountant's state before the round, and Delta is the setting. Both need differential privacy.
+	Budget *differential.Budget `json:"privacy_budget,omitempty"`
+	Delta  Decimal              `json:"delta,omitempty"`
 }
 
 // Roster ends the check-in phase.
@@ -146,6 +150,8 @@ type RoundResult struct {
 	OptimizerStateDigest wire.Digest `json:"optimizer_state_digest,omitzero"`
 	// Evaluation is nil unless the round has published a metric.
 	Evaluation *Evaluation `json:"evaluation,omitempty"`
+	// Budget is RoundOpen.Budget after the round, which is charged unless it cannot have released anything.
+	Budget *differential.Budget `json:"privacy_budget,omitempty"`
 }
 
 // AddContribution adds entry to ClippedCount, WeightCappedCount and WeightRaisedCount, as far as they apply.

@@ -127,13 +127,17 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 a witness has cosigned another 
 			Verdict string `json:"verdict"`
 			*audit.Report
 		}{"valid", verified}
-		var warningLine string
+		var furtherLines string
+		if privacy := verified.Privacy; privacy != nil {
+			furtherLines = fmt.Sprintf("\nprivacy: epsilon %g at delta %g for each %s, which excludes %d releases "+
+				"without noise", privacy.Epsilon, privacy.Delta, privacy.Unit, privacy.UncoveredReleaseCount)
+		}
 		if verified.Warning != "" {
-			warningLine = "\nwarning: " + verified.Warning
+			furtherLines += "\nwarning: " + verified.Warning
 		}
 		return newReport(result, "valid: %s, %d contributions; signed in epoch %d\ncheckpoint: %s\nwitnessed: %s%s",
 			describeRoundCounts(verified), verified.ContributionCount, verified.Epoch, verified.Checkpoint,
-			describeWitnessedEntries(verified), warningLine), nil
+			describeWitnessedEntries(verified), furtherLines), nil
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/demo"
+	"tavora.example/fedledger/internal/membership"
 )
 
 const (
@@ -64,6 +65,8 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 			return fmt.Errorf("unexpected argument %q: the trainer's command must follow --", arguments[0])
 		case *modelPath == "" && (len(arguments) > 0 || hasModelFlag):
 			return errors.New("a command, --output, --tensor and --training-timeout need --model")
+		case *modelPath == "" && options.Settings["privacy"] == string(membership.PrivacyDifferential):
+			return errors.New("privacy=differential needs --model, as in examples/private_patients")
 		case *modelPath != "" && options.HasMaliciousWorkstation:
 			return errors.New("--malicious does not apply to --model, in which every workstation is a real agent")
 		case *modelPath != "" && flags.Changed("seed"):
@@ -84,6 +87,10 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 		}
 		if options.ExecutablePath, err = os.Executable(); err != nil {
 			return err
+		}
+		defaults := membership.GetDefaultSettings(membership.PrivacyExact)
+		if options.Settings, err = defaults.ExpandBudget(options.Settings, 0); err != nil {
+			return fmt.Errorf("--set: %w", err)
 		}
 		if *modelPath == "" {
 			return demo.Run(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())

@@ -20,7 +20,7 @@ import (
 
 var privacyChoiceHelp = "The founders must choose a privacy policy with --set, because no default is both accurate " +
 	"and safe:\n" + membership.DescribePrivacyChoices() +
-	"\nNeither adds noise or is differentially private. docs/privacy-and-finance.md compares them."
+	"\nOnly the last adds noise. docs/privacy-and-finance.md compares them."
 
 func newGenesisCommand() *cobra.Command {
 	return newGroupCommand("genesis", "Assemble, check and sign the file that founds a consortium",
@@ -48,6 +48,9 @@ func newGenesisAssembleCommand() *cobra.Command {
 	requireFlags(command, "name", "model")
 	return configureReportCommand(command, func(requestPaths []string) (*report, error) {
 		values, err := parseAssignments(*settings)
+		if err == nil {
+			values, err = terms.Settings.ExpandBudget(values, 0)
+		}
 		if err == nil {
 			err = terms.Settings.UpdateExplicitly(values)
 		}
@@ -83,6 +86,9 @@ func newGenesisAssembleCommand() *cobra.Command {
 			if err := config.CheckHospitalAddresses(hospital, draft.Membership.Hospitals); err != nil {
 				return nil, err
 			}
+		}
+		if draft.Membership.Settings.IsDifferential() {
+			command.PrintErrf("privacy=%s\n", describeFoundingPrivacy(&draft.Membership))
 		}
 		return writeGenesis(command, *outputPath, draft)
 	})
@@ -169,7 +175,7 @@ func newGenesisShowCommand() *cobra.Command {
 		description := map[string]any{
 			"fingerprint": fingerprint, "signed": isSigned, "charter": genesis.Charter,
 			"hospitals": hospitals, "enrolled_samples": enrolledSamples,
-			"privacy": describePrivacy(members.Settings.GetPrivacy()),
+			"privacy": describeFoundingPrivacy(members),
 		}
 		return &report{description, func(table io.Writer) {
 			fmt.Fprintf(table, "consortium\t%s\nfingerprint\t%v\nsigned by all\t%t\nquorum\t%d of %d\n"+
@@ -177,7 +183,7 @@ func newGenesisShowCommand() *cobra.Command {
 				genesis.Name, fingerprint, isSigned, identity.GetQuorum(members.CountValidators()),
 				members.CountValidators(), len(members.Workstations),
 				genesis.Model, members.Manifest.CountParameters())
-			fmt.Fprintf(table, "privacy\t%s\n", describePrivacy(members.Settings.GetPrivacy()))
+			fmt.Fprintf(table, "privacy\t%s\n", describeFoundingPrivacy(members))
 			writeMembers(table, hospitals, enrolledSamples, members.Auditors, &members.Settings)
 			writeValues(table, "configuration", members.Configuration)
 		}}, nil

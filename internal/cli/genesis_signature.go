@@ -63,7 +63,7 @@ func newGenesisSignCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "with this signature, hospital %q accepts privacy=%s\n",
-			file.Hospital, describePrivacy(draft.Membership.Settings.GetPrivacy()))
+			file.Hospital, describeFoundingPrivacy(&draft.Membership))
 		return writeJSON(command.OutOrStdout(), file)
 	}
 	return command

@@ -80,6 +80,9 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 			overview.Round, overview.Epoch, overview.Quorum, len(membership.ListValidators(overview.Hospitals)),
 			overview.IsPaused, overview.Model)
 		fmt.Fprintf(table, "privacy\t%s\n", describePrivacy(overview.Settings.GetPrivacy()))
+		if noise := describeNoise(overview, nil); noise != "" {
+			fmt.Fprintf(table, "budget\t%s\n", noise)
+		}
 		if len(overview.RefusingHospitals) > 0 {
 			fmt.Fprintf(table, "not accepted by\t%q\n", overview.RefusingHospitals)
 		}
@@ -102,6 +105,8 @@ type proposalDescription struct {
 	Digest wire.Digest `json:"digest"`
 	// Privacy states the policy under which the ledger trains if an open proposal is applied.
 	Privacy string `json:"privacy,omitzero"`
+	// Budget states the budget and the noise of differential privacy after an open proposal.
+	Budget string `json:"budget,omitzero"`
 	// Exposure states whose updates an open proposal can expose.
 	Exposure string `json:"exposure,omitzero"`
 	// Acceptance states what the hospital would newly accept by approving it.
@@ -125,6 +130,7 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		description.Privacy = describePrivacy(overview.Settings.GetPrivacy())
 	}
 	if proposal.Round == 0 {
+		description.Budget = describeNoise(overview, &proposal.Change)
 		description.Exposure = describeExposure(&proposal.Change, &overview.Settings)
 		description.Acceptance = describeAcceptance(&proposal.Change, overview.Acceptance.Policy)
 	}
@@ -136,6 +142,9 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 			id, description.Digest, formatChange(proposal.Change))
 		if description.Privacy != "" {
 			fmt.Fprintf(table, "privacy\t%s\n", description.Privacy)
+		}
+		if description.Budget != "" {
+			fmt.Fprintf(table, "budget\t%s\n", description.Budget)
 		}
 		for _, warning := range []string{description.Exposure, description.Acceptance} {
 			if warning != "" {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
 )
 
 // adjustmentRow counts the updates of a round that were clipped, or whose weight is not their sample count.
@@ -19,6 +20,9 @@ type adjustmentRow struct {
 
 func (history *modelHistory) addAdjustments(result *auditlog.RoundResult) {
 	isAdjusted := result.ClippedCount+result.WeightCappedCount+result.WeightRaisedCount > 0
+	if result.Budget != nil && result.Budget.Unit == differential.Workstation {
+		return // All weights are 1.
+	}
 	if result.IsRepeated || result.IsModelApplied && isAdjusted {
 		history.Adjustments = append(history.Adjustments, adjustmentRow{
 			result.Round, result.IsRepeated, result.ContributionCount, result.ClippedCount, result.WeightCappedCount,

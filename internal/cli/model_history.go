@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/apiclient"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -27,6 +28,9 @@ type modelHistory struct {
 	HasLastingDrop bool                       `json:"lasting_drop"`
 	// Adjustments lists the rounds that were repeated, or whose mean differs from plain federated averaging.
 	Adjustments []adjustmentRow `json:"adjustments,omitempty"`
+	// PrivacyBudget is nil without differential privacy, and BudgetSummary states it as epsilon.
+	PrivacyBudget *differential.Budget `json:"privacy_budget,omitempty"`
+	BudgetSummary string               `json:"privacy_budget_summary,omitempty"`
 	// metricNames starts with those of the current settings.
 	metricNames []string
 }
@@ -67,6 +71,10 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (
 	for _, metric := range source.opening.Settings.ListMetrics() {
 		history.metricNames = append(history.metricNames, metric.Name)
 	}
+	if budget := source.opening.Settings.GetBudget(source.opening.SpentRho); budget != nil {
+		history.PrivacyBudget = budget
+		history.BudgetSummary = budget.Describe(source.opening.Settings.GetDelta())
+	}
 	openRound := source.opening.Domain.Round
 	firstRound := uint64(1)
 	if roundCount != 0 && roundCount < openRound {
@@ -105,7 +113,12 @@ func (history *modelHistory) addEvaluation(round uint64, evaluation *auditlog.Ev
 }
 
 func (history *modelHistory) writeTable(table io.Writer) {
-	history.writeEvaluations(table)
+	if history.PrivacyBudget != nil {
+		fmt.Fprintf(table, "Privacy budget: %s.\n", history.BudgetSummary)
+	}
+	if history.PrivacyBudget == nil || len(history.Evaluations) > 0 {
+		history.writeEvaluations(table)
+	}
 	history.writeAdjustments(table)
 }
 

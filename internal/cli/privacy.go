@@ -16,13 +16,38 @@ func describePrivacy(privacy membership.Privacy) string {
 	return string(privacy) + ": " + privacy.GetConsequence()
 }
 
+func describeFoundingPrivacy(members *membership.Membership) string {
+	text := describePrivacy(members.Settings.GetPrivacy())
+	if noise := members.DescribeNoise(0, members.SumEnrolledSamples()); noise != "" {
+		text += "; " + noise
+	}
+	return text
+}
+
+// describeNoise is Membership.DescribeNoise for the ledger of overview after change, which may be nil.
+func describeNoise(overview *governance.Overview, change *governance.Change) string {
+	if overview.Manifest == nil {
+		return ""
+	}
+	members := membership.Membership{Hospitals: overview.Hospitals}
+	members.Settings = overview.Settings
+	members.Manifest = *overview.Manifest
+	if change != nil && change.Manifest != nil {
+		members.Manifest = *change.Manifest
+	}
+	if change != nil && change.Kind != governance.SetConfiguration && members.Settings.Update(change.Settings) != nil {
+		return "" // The ledger rejects the change.
+	}
+	return members.DescribeNoise(overview.SpentRho, overview.EnrolledSamples)
+}
+
 func newAcceptPrivacyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-privacy POLICY",
 		Short: "Sign the weakest privacy policy under which the hospital's workstations take part",
 		Long: "Sign the weakest privacy policy under which the hospital's workstations take part. It replaces the " +
-			"earlier acceptance.\n" + membership.DescribePrivacyChoices() + "\nexact also covers every cohort. " +
-			"cohort covers only the one that 'fedledger governance show' now lists.",
+			"earlier acceptance.\n" + membership.DescribePrivacyChoices() + "\nexact covers all policies. cohort and " +
+			"differential cover only the cohort or the budget that 'fedledger governance show' now lists.",
 		Args: cobra.ExactArgs(1),
 	}
 	waits := command.Flags().Bool("wait", false, "return only once the acceptance has taken effect")
@@ -55,6 +80,8 @@ func newAcceptPrivacyCommand() *cobra.Command {
 				"approves or accepts a voted cohort", current.Privacy)
 		} else if privacy == membership.PrivacyCohort {
 			text += "\nthe cohort is " + overview.Settings.Cohort
+		} else if privacy == membership.PrivacyDifferential {
+			text += "\n" + describeNoise(overview, nil)
 		}
 		return newReport(map[string]any{"privacy": privacy, "from_round": outcome.Round + 1}, "%s", text), err
 	})
@@ -69,19 +96,20 @@ func acceptOnJoining(ctx context.Context, command *cobra.Command, client *operat
 	return err
 }
 
-// parseSettings lets privacy=cohort without cohort propose all active workstations, by name.
+// parseSettings converts epsilon and rounds, and lets privacy=cohort without cohort propose all active workstations.
 func parseSettings(ctx context.Context, draft *proposalDraft, arguments []string) error {
 	if err := parseChange(ctx, draft, arguments); err != nil {
 		return err
 	}
-	_, hasCohort := draft.Settings["cohort"]
-	if hasCohort || draft.Settings["privacy"] != string(membership.PrivacyCohort) {
-		return nil
-	}
 	overview, err := draft.client.GetOverview(ctx)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	_, hasCohort := draft.Settings["cohort"]
+	if !hasCohort && draft.Settings["privacy"] == string(membership.PrivacyCohort) {
 		draft.Settings["cohort"] = overview.DefaultCohort
 	}
+	draft.Settings, err = overview.Settings.ExpandBudget(draft.Settings, overview.SpentRho)
 	return err
 }
 
@@ -93,6 +121,10 @@ func describeExposure(change *governance.Change, settings *membership.Settings) 
 	}
 	const consequence = "; subtracting a round before this change from one after it can expose their updates"
 	switch {
+	case settings.IsDifferential() && policy.Privacy != membership.PrivacyDifferential:
+		return "later rounds have no noise, so epsilon no longer bounds what the data of their workstations reveal"
+	case settings.Cohort == "" && !settings.IsDifferential() && policy.Privacy == membership.PrivacyDifferential:
+		return "epsilon does not cover any earlier rounds without noise"
 	case settings.Privacy != membership.PrivacyCohort && policy.Privacy == membership.PrivacyCohort:
 		return "any earlier rounds had other workstations or other weights" + consequence
 	case settings.Cohort == "":

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -78,6 +79,7 @@ func writeWorkstationRecords(
 
 func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
 	table := newTable(output)
+	var budget *workstation.PrivacyBudget
 	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\tweight cap\treason")
 	for record, err := range records {
 		if err != nil {
@@ -87,6 +89,7 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		if record.Receipt != nil {
 			sampleCount = record.Receipt.SampleCount
 		}
+		budget = cmp.Or(record.PrivacyBudget, budget)
 		factor := "-"
 		if record.Clipping != nil {
 			factor = fmt.Sprintf("%.3g", record.Clipping.Factor)
@@ -98,6 +101,10 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n",
 			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor,
 			weightCap, record.Reason)
+	}
+	if budget != nil {
+		fmt.Fprintf(table, "\nPrivacy budget: epsilon %g of %g is spent for each %s, at delta %g; %d rounds remain.\n",
+			budget.SpentEpsilon, budget.MaxEpsilon, budget.Unit, budget.Delta, budget.RemainingRoundCount)
 	}
 	return table.Flush()
 }

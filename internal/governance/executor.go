@@ -263,8 +263,8 @@ func (executor *Executor) newHeader(entryType string) auditlog.Header {
 	return auditlog.Header{Type: entryType, Round: executor.round}
 }
 
-// GetOverview returns the overview for hospital, without Epoch and Model, and with the manifest of proposalID only.
-// It shares nothing mutable with executor.
+// GetOverview returns the overview for hospital, without Epoch, Model and SpentRho, and with the manifest of proposalID
+// only. It shares nothing mutable with executor.
 func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overview {
 	members := executor.current
 	overview := &Overview{
@@ -296,7 +296,9 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		}
 	}
 	selected := FindProposal(executor.state.Open, proposalID)
-	if proposalID == 0 || selected != nil && selected.Change.ReplacesModel() {
+	needsManifest := selected != nil && (selected.Change.ReplacesModel() || members.Settings.IsDifferential() ||
+		selected.Change.Settings["privacy"] == string(membership.PrivacyDifferential))
+	if proposalID == 0 || needsManifest {
 		overview.Manifest = &members.Manifest
 	}
 	for _, workstation := range executor.next.Workstations {

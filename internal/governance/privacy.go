@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -18,7 +19,13 @@ func (change *Change) GetPolicy() (policy membership.Policy, isSet bool) {
 	if !hasPrivacy {
 		privacy = string(membership.PrivacyCohort)
 	}
-	return membership.NewPolicy(membership.Privacy(privacy), cohort), true
+	policy = membership.NewPolicy(membership.Privacy(privacy), cohort)
+	if policy.Privacy == membership.PrivacyDifferential {
+		// Settings.Update refuses a change that lacks either value, or has an invalid one.
+		policy.Unit = differential.Unit(change.Settings["privacy_unit"])
+		_ = policy.MaxRho.UnmarshalText([]byte(change.Settings["max_rho"]))
+	}
+	return policy, true
 }
 
 // validateAcceptance leaves the signature to the workstations: the payload's own signature proves the author.
@@ -29,7 +36,7 @@ func (action *Action) validateAcceptance() error {
 	if action.Withdraw != 0 || !action.IsVote() && action.countOperations() > 0 {
 		return errors.New("action has an acceptance, expected that alone or with a proposal or an approval")
 	}
-	return action.Accept.Policy.Privacy.CheckIsChoice()
+	return action.Accept.Policy.Validate()
 }
 
 func (executor *Executor) checkAcceptance(hospital membership.Hospital, acceptance *membership.Acceptance) error {

@@ -115,20 +115,20 @@ func TestStrongerPolicyNeedsNoAcceptanceAndJoinersKeepIt(t *testing.T) {
 
 func TestInvalidPolicyIsRefused(t *testing.T) {
 	for expected, change := range map[string]Change{
-		"noise_ratio no longer exists": newSettingsChange("noise_ratio", "0"),
-		"expected exact or cohort":     newSettingsChange("privacy", "undecided"),
-		"does not implement":           newSettingsChange("privacy", "differential"),
-		"requires norm_limit":          newSettingsChange("norm_limit", "0"),
-		`"unknown"`:                    newSettingsChange("cohort", wholeCohort+",unknown"),
-		"twice":                        newSettingsChange("cohort", wholeCohort+", workstation-0"),
-		"of 2 hospitals":               newSettingsChange("cohort", "workstation-0,workstation-1"),
-		"exceed 8192 bytes":            newSettingsChange("cohort", strings.Repeat("a", membership.MaxCohortBytes+1)),
+		"noise_ratio no longer exists":  newSettingsChange("noise_ratio", "0"),
+		"exact, cohort or differential": newSettingsChange("privacy", "undecided"),
+		"must be set together":          newSettingsChange("privacy", "differential"),
+		"requires norm_limit":           newSettingsChange("norm_limit", "0"),
+		`"unknown"`:                     newSettingsChange("cohort", wholeCohort+",unknown"),
+		"twice":                         newSettingsChange("cohort", wholeCohort+", workstation-0"),
+		"of 2 hospitals":                newSettingsChange("cohort", "workstation-0,workstation-1"),
+		"exceed 8192 bytes":             newSettingsChange("cohort", strings.Repeat("a", membership.MaxCohortBytes+1)),
 	} {
 		newCohortLedger(t).requireRefused(0, newProposeAction(change), expected)
 	}
 	ledger := newTestLedger(t, 4)
 	ledger.requireRefused(0, newProposeAction(newSettingsChange("cohort", wholeCohort)), "expected privacy=cohort")
-	ledger.requireRefused(0, Action{Accept: newAcceptance(0, membership.Policy{}, 1)}, "expected exact or cohort")
+	ledger.requireRefused(0, Action{Accept: newAcceptance(0, membership.Policy{}, 1)}, "exact, cohort or differential")
 	ledger.requireRefused(0, Action{Accept: newAcceptance(0, exactPolicy, 1), RevokeStandby: true}, "alone")
 }
 

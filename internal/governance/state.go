@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -96,7 +97,7 @@ type Overview struct {
 	Configuration membership.Configuration `json:"configuration,omitempty"`
 	// EnrolledSamples holds, by hospital, the sum of its workstations' max_sample_count.
 	EnrolledSamples map[string]uint64 `json:"enrolled_samples"`
-	// Manifest is that of the current model. It is nil in the overview for a proposal that has no manifest.
+	// Manifest is that of the current model. It is nil in the overview for a proposal without a manifest or noise.
 	Manifest *model.Manifest `json:"-" cbor:"manifest,omitempty"`
 	// ActionCount is the Submission.Index that the round expects next from the operator's hospital.
 	ActionCount int `json:"-" cbor:"action_count,omitempty"`
@@ -106,6 +107,8 @@ type Overview struct {
 	Acceptance membership.Acceptance `json:"acceptance"`
 	// RefusingHospitals lists those that have not accepted the privacy policy.
 	RefusingHospitals []string `json:"refusing_hospitals,omitempty"`
+	// SpentRho is the cost of the releases with differential privacy before Round.
+	SpentRho differential.Decimal `json:"spent_rho,omitempty"`
 	// DefaultCohort is the result of Membership.GetDefaultCohort.
 	DefaultCohort string `json:"-" cbor:"default_cohort,omitempty"`
 	// Proposals holds the latest closed proposals, then the open ones.

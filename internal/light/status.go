@@ -140,6 +140,8 @@ func (light *Node) GetStatus() *protocol.Status {
 	status.Round, status.Phase = light.getPosition()
 	if light.roles != nil {
 		status.Transfers = append(light.roles.gateway.ListTransfers(), light.downloads.ListTransfers()...)
+		opening := light.roles.view.Opening
+		status.PrivacyBudget = opening.Settings.GetBudget(opening.SpentRho)
 	}
 	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {
 		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name

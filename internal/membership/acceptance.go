@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -13,6 +15,9 @@ type Policy struct {
 	Privacy Privacy `json:"privacy"`
 	// Cohort is the digest of the cohort's sorted names. It is zero unless Privacy is PrivacyCohort.
 	Cohort wire.Digest `json:"cohort_digest,omitzero"`
+	// Unit and MaxRho are zero unless Privacy is PrivacyDifferential.
+	Unit   differential.Unit    `json:"privacy_unit,omitzero"`
+	MaxRho differential.Decimal `json:"max_rho,omitzero"`
 }
 
 // NewPolicy returns the policy of the settings privacy and cohort.
@@ -25,12 +30,27 @@ func NewPolicy(privacy Privacy, cohort string) Policy {
 
 // GetPolicy returns the policy of settings.
 func (settings *Settings) GetPolicy() Policy {
+	if settings.IsDifferential() {
+		return Policy{Privacy: PrivacyDifferential, Unit: settings.PrivacyUnit, MaxRho: settings.MaxRho}
+	}
 	return NewPolicy(settings.GetPrivacy(), settings.Cohort)
+}
+
+// Validate accepts the policies that a hospital can sign.
+func (policy Policy) Validate() error {
+	if policy.Privacy == PrivacyDifferential {
+		return cmp.Or(policy.Unit.Validate(), checkRange("max_rho", policy.MaxRho, 1, differential.MaxRho))
+	}
+	if policy.Unit != "" || policy.MaxRho != 0 {
+		return fmt.Errorf("privacy_unit or max_rho is set with privacy=%.32s, expected neither", policy.Privacy)
+	}
+	return policy.Privacy.CheckIsChoice()
 }
 
 // Covers reports whether a hospital that has accepted policy takes part under other. Each other cohort is weaker, even
 // a larger one: its first release and the last of the accepted cohort differ in some members or in their weights.
 func (policy Policy) Covers(other Policy) bool {
+	policy.MaxRho = min(policy.MaxRho, other.MaxRho)
 	return policy.Privacy == PrivacyExact || policy == other
 }
 
@@ -42,6 +62,9 @@ func (policy Policy) DescribeRefusal(hospital string, other Policy) string {
 		accepted = "has accepted no policy without noise"
 	case other.Privacy:
 		accepted = "has not accepted its current cohort"
+		if policy.Privacy == PrivacyDifferential {
+			accepted = fmt.Sprintf("has accepted only max_rho=%v for each %s", policy.MaxRho, policy.Unit)
+		}
 	}
 	return fmt.Sprintf("the ledger has privacy=%s, but hospital %q %s; its workstations take no part until its "+
 		"operator runs 'fedledger hospital accept-privacy %[1]s'", other.Privacy, hospital, accepted)
@@ -171,6 +194,9 @@ func (study *Study) DescribePrivacyObstacle(hospital string) string {
 	case policy.Privacy == PrivacyCohort && study.Settings.Cohort == "":
 		return "the cohort is empty, so nobody trains until a quorum approves 'fedledger governance propose settings " +
 			"privacy=cohort'"
+	case study.IsBudgetExhausted:
+		return fmt.Sprintf("the privacy budget max_rho=%v has no room for another round, so training is paused until "+
+			"a quorum approves 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT'", policy.MaxRho)
 	case !accepted.Covers(policy):
 		return accepted.DescribeRefusal(hospital, policy)
 	}

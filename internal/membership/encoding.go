@@ -19,6 +19,9 @@ const (
 
 // GetEncoding returns the encoding of a roster of memberCount workstations, at the ledger's adaptive levels.
 func (settings *Settings) GetEncoding(levels model.NormLevels, memberCount int) model.Encoding {
+	if settings.IsDifferential() {
+		return model.Encoding{NormLimit: settings.ClipNorm, MemberCount: memberCount, PrivacyUnit: settings.PrivacyUnit}
+	}
 	return model.Encoding{
 		NormLimit:       settings.NormLimit,
 		NormLevels:      levels,
@@ -27,6 +30,11 @@ func (settings *Settings) GetEncoding(levels model.NormLevels, memberCount int) 
 		IsPacked:        settings.IsPacked(),
 		Metrics:         settings.ListMetrics(),
 	}
+}
+
+// HasAdaptiveLimits reports whether the norm limits follow the hospitals' reports.
+func (settings *Settings) HasAdaptiveLimits() bool {
+	return settings.NormLimit == 0 && !settings.IsDifferential()
 }
 
 // GetWeightCapRatio returns WeightCapRatio or its default.

@@ -9,7 +9,7 @@ import (
 // zeroIsDefaultNames lists the settings whose stored zero value selects the default, and is outside their range.
 var zeroIsDefaultNames = []string{
 	"investigation_interval", "mask_layer_count", "server_learning_rate", "server_optimizer", "statistics_limit",
-	"update_bits", "weight_cap_ratio",
+	"update_bits", "weight_cap_ratio", "noise_survivor_fraction", "delta",
 }
 
 // UpdateExplicitly is Update, but refuses a value that would select the default instead of itself. A change of

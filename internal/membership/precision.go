@@ -95,6 +95,9 @@ func (membership *Membership) CheckPrecision(previous *Membership) error {
 	if err := settings.CheckPackedMemberCount(memberCount); err != nil {
 		return fmt.Errorf("the quotas add up to %w", err)
 	}
+	if err := membership.checkNoiseFits(previous); err != nil {
+		return err
+	}
 	if err == nil || settings.isBeforePrivacyPolicies() {
 		return nil
 	}

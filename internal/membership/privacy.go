@@ -15,10 +15,9 @@ const (
 	PrivacyUndecided Privacy = "undecided"
 	PrivacyExact     Privacy = "exact"
 	PrivacyCohort    Privacy = "cohort"
+	// PrivacyDifferential is the only policy that adds noise.
+	PrivacyDifferential Privacy = "differential"
 )
-
-// privacyDifferential is reserved for the policy with differential privacy.
-const privacyDifferential Privacy = "differential"
 
 // GetConsequence states what privacy protects and what it does not.
 func (privacy Privacy) GetConsequence() string {
@@ -29,6 +28,9 @@ func (privacy Privacy) GetConsequence() string {
 	case PrivacyCohort:
 		return "hospitals learn exact weighted means, always of the same workstations; a round aborts if one of " +
 			"them is absent"
+	case PrivacyDifferential:
+		return "hospitals learn means with noise that bounds what all rounds together reveal about one patient or " +
+			"workstation; training pauses when that budget is spent"
 	default:
 		return "training is paused until a quorum approves 'fedledger governance propose settings privacy=exact' " +
 			"or 'privacy=cohort'"
@@ -37,19 +39,19 @@ func (privacy Privacy) GetConsequence() string {
 
 // DescribePrivacyChoices returns one line for each policy that founders can choose.
 func DescribePrivacyChoices() string {
-	return "  privacy=exact   " + PrivacyExact.GetConsequence() + "\n" +
-		"  privacy=cohort  " + PrivacyCohort.GetConsequence() + "; it requires norm_limit"
+	return "  privacy=exact         " + PrivacyExact.GetConsequence() + "\n" +
+		"  privacy=cohort        " + PrivacyCohort.GetConsequence() + "; it requires norm_limit\n" +
+		"  privacy=differential  " + PrivacyDifferential.GetConsequence() + "; it requires privacy_unit, " +
+		"clip_norm, epsilon and rounds"
 }
 
 // CheckIsChoice accepts the policies that hospitals can choose.
 func (privacy Privacy) CheckIsChoice() error {
 	switch privacy {
-	case PrivacyExact, PrivacyCohort:
+	case PrivacyExact, PrivacyCohort, PrivacyDifferential:
 		return nil
-	case privacyDifferential:
-		return errors.New(`privacy is "differential", which this version does not implement; expected exact or cohort`)
 	default:
-		return fmt.Errorf("privacy is %q, expected exact or cohort", string(privacy))
+		return fmt.Errorf("privacy is %q, expected exact, cohort or differential", string(privacy))
 	}
 }
 
@@ -74,8 +76,10 @@ func (settings *Settings) checkPrivacyValues(values map[string]string) error {
 		return nil
 	}
 	if _, isSet := values["noise_ratio"]; isSet {
-		return errors.New("noise_ratio no longer exists, because updates get no noise; the setting privacy " +
-			"(exact or cohort) replaces it")
+		return errors.New("noise_ratio no longer exists; the setting privacy replaces it")
+	}
+	if err := settings.checkDifferentialValues(values); err != nil {
+		return err
 	}
 	if text, isSet := values["privacy"]; isSet {
 		return Privacy(text).CheckIsChoice()
@@ -90,6 +94,8 @@ func (charter *Charter) validatePolicy() error {
 	switch {
 	case len(members.Acceptances)+len(members.FormerPolicies) > 0:
 		return errors.New("the charter has acceptances, expected none, because the founders accept by signing it")
+	case members.IsBudgetExhausted:
+		return errors.New("the charter has budget_exhausted, which only the ledger sets")
 	case charter.Version >= firstVersion:
 		return cmp.Or(members.Settings.Privacy.CheckIsChoice(), members.CheckCohort())
 	case members.Settings.Privacy != "" || members.Settings.Cohort != "":

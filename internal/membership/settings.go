@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire/canonical"
@@ -63,6 +64,17 @@ type Settings struct {
 	// update. It is off because it rounds far more coarsely, which suits the training of a neural network but no exact
 	// statistic. Turn it on if rounds wait for the links (journal/packing.md).
 	UpdateBits int `json:"update_bits,omitempty"`
+	// PrivacyUnit is set by the first choice of PrivacyDifferential, and then never changes.
+	PrivacyUnit differential.Unit `json:"privacy_unit,omitempty"`
+	// The remaining settings are 0 under other policies. ClipNorm bounds the contribution of one PrivacyUnit.
+	ClipNorm float64 `json:"clip_norm,omitempty"`
+	// RoundRho is the zCDP cost of one release, and MaxRho limits the sum over all.
+	RoundRho differential.Decimal `json:"round_rho,omitempty"`
+	MaxRho   differential.Decimal `json:"max_rho,omitempty"`
+	// NoiseSurvivorFraction is the part of the honest members that a round needs, or 0 for the default.
+	NoiseSurvivorFraction differential.Decimal `json:"noise_survivor_fraction,omitempty"`
+	// Delta is that at which commands state epsilon, or 0 for the default.
+	Delta float64 `json:"delta,omitempty"`
 }
 
 // Limits on settings.
@@ -123,13 +135,14 @@ func (settings *Settings) Validate(validatorCount int) error {
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
 		settings.validatePrivacy(),
+		settings.validateDifferential(),
 		settings.ValidateEncoding(),
 		settings.validateMetrics(),
 		settings.validateOptimizer(),
 	)
 }
 
-func checkRange[T ~int | ~int64 | ~float64](name string, value, low, high T) error {
+func checkRange[T ~int | ~int64 | ~uint64 | ~float64](name string, value, low, high T) error {
 	if value >= low && value <= high {
 		return nil
 	}

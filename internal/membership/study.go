@@ -19,11 +19,13 @@ type Study struct {
 	Acceptances Acceptances `json:"acceptances,omitempty"`
 	// FormerPolicies is described at RecordFormerPolicies. It is indexed by hospital name, and immutable.
 	FormerPolicies map[string]Policy `json:"former_policies,omitempty"`
+	// IsBudgetExhausted is set between rounds, if another release would exceed Settings.MaxRho.
+	IsBudgetExhausted bool `json:"budget_exhausted,omitempty"`
 }
 
-// IsTrainingPaused reports a pause by a vote, or for lack of a privacy policy.
+// IsTrainingPaused reports a pause by a vote, or for lack of a privacy policy or budget.
 func (study *Study) IsTrainingPaused() bool {
-	return study.IsPaused || study.Settings.Privacy == PrivacyUndecided
+	return study.IsPaused || study.IsBudgetExhausted || study.Settings.Privacy == PrivacyUndecided
 }
 
 // NewStudy returns a study of manifest with the default settings and PrivacyExact.

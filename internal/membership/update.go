@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"tavora.example/fedledger/internal/differential"
 )
 
 // numberPattern is the grammar of a JSON number, as in a genesis file.
@@ -29,6 +32,11 @@ func (settings *Settings) ListValues() map[string]string {
 	values["mask_layer_count"] = fmt.Sprint(settings.GetMaskLayerCount())
 	values["investigation_interval"] = fmt.Sprint(settings.GetInvestigationInterval())
 	maps.Copy(values, ListOptimizerValues(settings.resolveOptimizer()))
+	values["noise_survivor_fraction"] = settings.getNoiseSurvivorFraction().String()
+	values["delta"] = fmt.Sprint(settings.GetDelta())
+	if !settings.IsDifferential() {
+		maps.DeleteFunc(values, func(name, _ string) bool { return slices.Contains(differentialNames, name) })
+	}
 	return values
 }
 
@@ -42,6 +50,9 @@ func (settings *Settings) indexFields() map[string]reflect.Value {
 		delete(fields, "privacy")
 		delete(fields, "cohort")
 		delete(fields, "update_bits")
+		maps.DeleteFunc(fields, func(name string, _ reflect.Value) bool {
+			return slices.Contains(differentialNames, name)
+		})
 	} else {
 		delete(fields, "noise_ratio")
 	}
@@ -59,8 +70,11 @@ func (settings *Settings) Update(values map[string]string) error {
 	if algorithm, isSet := values["server_optimizer"]; isSet && algorithm != examples["server_optimizer"] {
 		settings.ServerLearningRate = 0
 	}
-	if _, isSet := values["privacy"]; isSet {
+	if privacy, isSet := values["privacy"]; isSet {
 		settings.Cohort = ""
+		if Privacy(privacy) != PrivacyDifferential {
+			settings.clearDifferential()
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		field, isKnown := fields[name]
@@ -69,7 +83,7 @@ func (settings *Settings) Update(values map[string]string) error {
 			return fmt.Errorf("setting %q is unknown, expected one of %s", name, names)
 		}
 		if !parseSetting(field.Addr().Interface(), values[name]) {
-			return fmt.Errorf("%s is %q, expected a value like %s", name, values[name], examples[name])
+			return fmt.Errorf("%s is %q, expected a value like %s", name, values[name], cmp.Or(examples[name], "0.25"))
 		}
 	}
 	return nil
@@ -86,6 +100,10 @@ func parseSetting(target any, text string) (isValid bool) {
 		return true
 	case *Privacy:
 		return parseSetting((*string)(target), text)
+	case *differential.Unit:
+		return parseSetting((*string)(target), text)
+	case *differential.Decimal:
+		return target.UnmarshalText([]byte(text)) == nil
 	case *int:
 		*target, err = strconv.Atoi(text)
 	case *float64:

@@ -45,7 +45,7 @@ func (membership *Membership) Validate() error {
 	if err != nil {
 		return err
 	}
-	return membership.ValidateRecords()
+	return cmp.Or(membership.checkPatientTensors(), membership.ValidateRecords())
 }
 
 // ValidateRecords is the part of Validate that also holds for any subset of the records.

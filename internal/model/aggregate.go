@@ -3,6 +3,7 @@ package model
 import (
 	"math"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/parallel"
 )
@@ -65,8 +66,14 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 	}
 	budgets := manifest.NewBudgets(encoding)
 	scale := budgets.getScale(credited)
-	if test.Norm > test.Budget {
-		scale *= float64(test.Norm) / float64(test.Budget)
+	maxNorm := test.Budget
+	if encoding.HasNoise() {
+		// A faulty member can spend the budget of its noise on a signal.
+		maxNorm = differential.ComputeAggregateNorm(encoding.ClipScale, credited.SampleCount, credited.NoiseVariance,
+			encoding.MemberCount, parameterCount)
+	}
+	if test.Norm > maxNorm {
+		scale *= float64(test.Norm) / float64(maxNorm)
 	}
 	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
 	steps := make([]tensorStep, len(manifest.Tensors))
@@ -79,6 +86,9 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
 				limit, digits[index]),
 			digits: digits[index], overshoot: limit / scale * digits[index].getMaxOvershoot(encoding.MemberCount),
+		}
+		if encoding.HasNoise() {
+			steps[index].overshoot = 0
 		}
 		if roles[index] == roleWeight {
 			steps[index].optimizer = weightStep

@@ -47,7 +47,8 @@ func TestNumberedBiasIsNotTakenForAVariance(t *testing.T) {
 func TestOverflowSaturates(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newTensor("a", safetensors.F16, 0, 65504, 1)))
 	aggregate := []int32{-1 << 25, 1 << 23, 1 << 9}
-	next, isApplied := manifest.ApplyAggregate(global, aggregate, newPlainEncoding(1<<16, 2), Weight{1, 2}, passedTest)
+	next, isApplied := manifest.ApplyAggregate(global, aggregate, newPlainEncoding(1<<16, 2), Weight{1, 2, 0},
+		passedTest)
 	actual := readValues(next, "a")
 	if expected := []float64{-65504, 65504, 2}; !isApplied || !slices.Equal(actual, expected) {
 		t.Errorf("isApplied=%t, values=%g, expected %g", isApplied, actual, expected)
@@ -65,7 +66,7 @@ func TestAnyAggregateGivesAFiniteModelWithPositiveVariances(t *testing.T) {
 		}
 		encoding := newPlainEncoding(math.Ldexp(1, rapid.IntRange(-40, 40).Draw(t, "limitExponent")), 1)
 		manifest, global := inferModel(buildFile(nil, drawTensor("weight"), drawTensor("running_var")))
-		credited := Weight{1, rapid.Uint64Range(1, 2400).Draw(t, "totalSampleCount")}
+		credited := Weight{1, rapid.Uint64Range(1, 2400).Draw(t, "totalSampleCount"), 0}
 		length := manifest.GetUpdateLength(nil)
 		aggregate := rapid.SliceOfN(rapid.Int32(), length, length).Draw(t, "aggregate")
 		next, isApplied := manifest.ApplyAggregate(global, aggregate, encoding, credited, passedTest)
@@ -89,7 +90,7 @@ func TestSmallStepsOfA16BitModelSurviveOnAverage(t *testing.T) {
 			aggregate := slices.Repeat([]int32{1}, len(initial))
 			state := TrainingState{Model: global}
 			for encoding.Round = 1; encoding.Round <= roundCount; encoding.Round++ {
-				state, _ = manifest.ApplyOptimizer(optimizer, state, aggregate, encoding, Weight{1, 1}, passedTest)
+				state, _ = manifest.ApplyOptimizer(optimizer, state, aggregate, encoding, Weight{1, 1, 0}, passedTest)
 				var meanError, maxError float64
 				for index, value := range readValues(state.Model, "a") {
 					errorInSteps := (value-initial[index])/step - float64(encoding.Round)

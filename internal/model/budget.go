@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -15,6 +16,9 @@ import (
 // each workstation's samples only up to the roster's weight cap.
 type Weight struct {
 	SampleCount, TotalSampleCount uint64
+	// NoiseVariance is that of each of their coordinates under differential privacy, with differential.VarianceBits
+	// fraction bits.
+	NoiseVariance uint64 `cbor:",omitempty"`
 }
 
 func (weight Weight) validate() error {
@@ -36,11 +40,19 @@ type Budgets struct {
 	// packedScale is coordinateScale for the coordinates that packing packs.
 	packedScale uint64
 	packing     Packing
+	// clipScale is Encoding.ClipScale. Unless it is 0, it replaces the scales and allowances.
+	clipScale      uint64
+	parameterCount int
 }
 
-// NewBudgets reads the fields MemberCount, ScaleLimit, IsPacked and Metrics of encoding.
+// NewBudgets reads the fields MemberCount, ScaleLimit, IsPacked, Metrics and ClipScale of encoding.
 func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 	budgets := Budgets{scale: manifest.computeScale(encoding.MemberCount)}
+	if encoding.ClipScale != 0 {
+		budgets.clipScale = encoding.ClipScale
+		budgets.parameterCount = manifest.CountParameters()
+		return budgets
+	}
 	budgets.applyPacking(manifest, encoding)
 	if encoding.ScaleLimit != 0 {
 		budgets.scale = min(budgets.scale, encoding.ScaleLimit)
@@ -76,6 +88,9 @@ func (weight Weight) getFraction() float64 {
 
 // getScale returns the norm of the integers that encode an update at the limit, before rounding.
 func (budgets Budgets) getScale(weight Weight) float64 {
+	if budgets.clipScale != 0 {
+		return math.Ldexp(float64(weight.SampleCount)*float64(budgets.clipScale), -differential.ScaleBits)
+	}
 	return float64(weight.getFraction() * float64(budgets.scale))
 }
 
@@ -83,6 +98,10 @@ func (budgets Budgets) getScale(weight Weight) float64 {
 func (budgets Budgets) ComputeBudget(weight Weight) uint64 {
 	if weight.validate() != nil {
 		return 0
+	}
+	if budgets.clipScale != 0 {
+		return differential.ComputeSignalNorm(budgets.clipScale, weight.SampleCount) +
+			differential.ComputeNoiseNorm(weight.NoiseVariance, budgets.parameterCount)
 	}
 	return weight.computePart(budgets.scale) + budgets.allowance
 }
@@ -137,7 +156,7 @@ func (budgets Budgets) CheckEncoded(update []int32, weight Weight) error {
 		return err
 	}
 	limit := budgets.computeMaxCoordinate(weight)
-	if norm <= limit {
+	if norm <= limit || budgets.clipScale != 0 { // With noise, the budgets themselves add up to half of the field.
 		return nil
 	}
 	if largest := max(int64(slices.Max(update)), -int64(slices.Min(update))); uint64(largest) > limit {

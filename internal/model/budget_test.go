@@ -18,7 +18,7 @@ func TestBudgetFollowsTheModelAndTheRoster(t *testing.T) {
 		expected    uint64
 	}{{4, 1<<24 + 1119}, {2400, 53_666 + 1119}, {24_000, 53_666 + 1119}} { // ⌈24·√d⌉ + ⌈√d/2⌉
 		budgets := NewFlatManifest(5e6).NewBudgets(Encoding{MemberCount: test.memberCount})
-		if actual := budgets.ComputeBudget(Weight{1, uint64(test.memberCount)}); actual != test.expected {
+		if actual := budgets.ComputeBudget(Weight{1, uint64(test.memberCount), 0}); actual != test.expected {
 			t.Errorf("memberCount=%d: budget=%d, expected %d", test.memberCount, actual, test.expected)
 		}
 	}
@@ -34,7 +34,7 @@ func TestNoHonestSumOverflowsAndGarbageExceedsEveryBudget(t *testing.T) {
 		other := rapid.Uint64Range(1, 1<<32).Draw(t, "otherWeight")
 		sumOverRoster := func(compute func(Weight) uint64) uint64 {
 			total := first + other*uint64(memberCount-1)
-			return compute(Weight{first, total}) + uint64(memberCount-1)*compute(Weight{min(other, total), total})
+			return compute(Weight{first, total, 0}) + uint64(memberCount-1)*compute(Weight{min(other, total), total, 0})
 		}
 		if sum := sumOverRoster(budgets.computeMaxCoordinate); sum > field.Modulus/2 {
 			t.Fatalf("the largest coordinates add up to %d, expected at most %d", sum, field.Modulus/2)
@@ -53,7 +53,7 @@ func TestConcentratedUpdateIsClippedBeforeItCanOverflow(t *testing.T) {
 	manifest, global := NewFlatModel(length)
 	values := make([]float64, length)
 	values[7] = -1
-	encoding, weight := newPlainEncoding(1, memberCount), Weight{1, memberCount}
+	encoding, weight := newPlainEncoding(1, memberCount), Weight{1, memberCount, 0}
 	update := make([]int32, length)
 	clipping := requireValue(manifest.EncodeUpdate(update, global, buildFile(nil, newF32("parameters", values...)),
 		encoding, weight, rand.NewChaCha8([32]byte{})))
@@ -77,8 +77,9 @@ func TestComputeNormRoundsUpAndDoesNotOverflow(t *testing.T) {
 		}
 	}
 	budgets := Budgets{scale: 5, coordinateScale: 5}
-	requireValue(0, budgets.CheckEncoded([]int32{3, -4}, Weight{1, 1}))
-	checkError(t, budgets.CheckEncoded([]int32{3, -4, 1}, Weight{1, 1}), "has norm 6, expected at most its budget of 5")
+	requireValue(0, budgets.CheckEncoded([]int32{3, -4}, Weight{1, 1, 0}))
+	checkError(t, budgets.CheckEncoded([]int32{3, -4, 1}, Weight{1, 1, 0}),
+		"has norm 6, expected at most its budget of 5")
 }
 
 func TestAggregateIsAppliedScaledOrSkipped(t *testing.T) {
@@ -99,7 +100,7 @@ func TestAggregateIsAppliedScaledOrSkipped(t *testing.T) {
 		"64-bit overflow":  {append(make([]int32, length-16), slices.Repeat([]int32{1 << 30}, 16)...), 0},
 	} {
 		result := NewNormTest(ComputeNorm(test.aggregate), minScale, 2)
-		next, isApplied := manifest.ApplyAggregate(global, test.aggregate, encoding, Weight{1, 1}, result)
+		next, isApplied := manifest.ApplyAggregate(global, test.aggregate, encoding, Weight{1, 1, 0}, result)
 		actual := readValues(next, "parameters")[length-1]
 		isWrong := isApplied != (test.expected != 0) || isApplied == bytes.Equal(next, global)
 		if isWrong || math.Abs(actual-test.expected) > 1e-5 {

@@ -53,7 +53,7 @@ func checkMissingReportIsHidden(drawCount, roundCount int, countVotes voteCounte
 		for index, count := range sampleCounts {
 			report := map[bool]string{false: "0.9", true: "nan"}[index == victimIndex]
 			trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
-			weight := Weight{uint64(count), totalSampleCount}
+			weight := Weight{uint64(count), totalSampleCount, 0}
 			for range roundCount {
 				requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
 				coverage := float64(countVotes(update[manifest.GetUpdateLength(nil):])) / rosterVoteCount

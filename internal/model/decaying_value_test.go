@@ -51,13 +51,13 @@ func TestFallingValuesStayNonNegativeWithUnequalWeights(t *testing.T) {
 	update, aggregate := make([]int32, length), make([]int32, length)
 	for _, sampleCount := range sampleCounts {
 		requireValue(manifest.EncodeUpdate(update, global, buildTable(make([]float64, length)),
-			encoding, Weight{sampleCount, totalSampleCount}, source))
+			encoding, Weight{sampleCount, totalSampleCount, 0}, source))
 		for index, value := range update {
 			aggregate[index] += value
 		}
 	}
 	next, _ := manifest.ApplyOptimizer(Optimizer{}, TrainingState{Model: global}, aggregate, encoding,
-		Weight{totalSampleCount, totalSampleCount}, passedTest)
+		Weight{totalSampleCount, totalSampleCount, 0}, passedTest)
 	if minimum := slices.Min(readValues(next.Model, "table")); minimum < 0 {
 		t.Errorf("the minimum is %g, expected at least 0", minimum)
 	}
@@ -96,7 +96,7 @@ func TestValueThatHasStoppedAtZeroMovesOn(t *testing.T) {
 	const unit = 0x1p-26
 	manifest, global := inferModel(buildFile(nil, newTensor("table", safetensors.F32, unit)))
 	for _, expected := range []float64{0, -2 * unit, -4 * unit} {
-		global, _ = manifest.ApplyAggregate(global, []int32{-2}, newPlainEncoding(1, 4), Weight{1, 1}, passedTest)
+		global, _ = manifest.ApplyAggregate(global, []int32{-2}, newPlainEncoding(1, 4), Weight{1, 1, 0}, passedTest)
 		if actual := readValues(global, "table")[0]; actual != expected {
 			t.Errorf("value=%g, expected %g", actual, expected)
 		}

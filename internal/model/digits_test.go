@@ -135,7 +135,7 @@ func TestDigitsFitTheBudgetOfTheLightestMember(t *testing.T) {
 		encoding.Metrics = testMetrics
 		budgets := manifest.NewBudgets(encoding)
 		update := slices.Repeat([]int32{math.MaxInt32}, manifest.GetUpdateLength(encoding.Metrics))
-		weight := Weight{1, 1 << 40}
+		weight := Weight{1, 1 << 40, 0}
 		clipping := requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 		err := budgets.CheckEncoded(update, weight)
 		format := budgets.digitFormats[0]

@@ -27,6 +27,7 @@ func (encoding Encoding) newElementLimits(
 	spec TensorSpec, role tensorRole, global []byte, limit float64, digits tensorDigits,
 ) elementLimits {
 	isPlain := role == roleWeight && encoding.NormLimit != 0 || encoding.countPackedCoordinates(spec, role, digits) > 0
+	isPlain = isPlain || encoding.HasNoise()
 	if isPlain || digits.getFractionBits() >= sufficientFractionBits || limit <= minElementLimit || !spec.isEncoded() {
 		return elementLimits{}
 	}

@@ -41,9 +41,9 @@ func TestServerOptimizerUsesTheLimitOfEachElement(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("a", -0.01, 1e9)))
 	encoding := newPlainEncoding(0, 1)
 	update := requireValue(encodeUpdate(manifest, global, buildFile(nil, newF32("a", -0.02, 1.1e9)), encoding,
-		Weight{1, 1}))
+		Weight{1, 1, 0}))
 	next, _ := manifest.ApplyOptimizer(Optimizer{Algorithm: FedAvgM, LearningRate: 2}, TrainingState{Model: global},
-		update, encoding, Weight{1, 1}, passedTest)
+		update, encoding, Weight{1, 1, 0}, passedTest)
 	if actual := readValues(next.Model, "a"); math.Abs(actual[0]+0.03) > 1e-4 || math.Abs(actual[1]-1.2e9) > 1e3 {
 		t.Errorf("next=%g, expected [-0.03 1.2e9]", actual)
 	}

@@ -1,5 +1,9 @@
 package model
 
+import (
+	"tavora.example/fedledger/internal/differential"
+)
+
 // Encoding holds the parameters that all members of a roster use to convert between floats and integers.
 type Encoding struct {
 	// NormLimit is the fixed limit of all tensors but normalization statistics, or 0 if NormLevels sets the limits.
@@ -20,4 +24,11 @@ type Encoding struct {
 	LegacyMetricNoise *LegacyMetricNoise
 	// Round selects how the next model is rounded to a dtype of 16 bits.
 	Round uint64
+	// PrivacyUnit is set under differential privacy. NormLimit is then clip_norm, for all tensors alike.
+	PrivacyUnit differential.Unit `cbor:",omitempty"`
+	// ClipScale is clip_norm in the integers of an update, with differential.ScaleBits fraction bits.
+	ClipScale uint64 `cbor:",omitempty"`
 }
+
+// HasNoise reports differential privacy.
+func (encoding Encoding) HasNoise() bool { return encoding.PrivacyUnit != "" }

@@ -79,7 +79,7 @@ func TestCountsAreAveragedAndUnchangedElementsStayBitIdentical(t *testing.T) {
 func TestEncodingFailsWithoutRandomness(t *testing.T) {
 	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("a", 0)))
-	_, err := manifest.EncodeUpdate([]int32{0}, global, global, newDefaultEncoding(), Weight{1, 4}, &bytes.Buffer{})
+	_, err := manifest.EncodeUpdate([]int32{0}, global, global, newDefaultEncoding(), Weight{1, 4, 0}, &bytes.Buffer{})
 	checkError(t, err, "read a seed for the rounding")
 }
 
@@ -104,7 +104,7 @@ func TestEncodedUpdateFitsItsBudget(t *testing.T) {
 	} {
 		manifest, global := NewFlatModel(test.parameterCount)
 		trained := buildFile(nil, newF32("parameters", slices.Repeat([]float64{9}, test.parameterCount)...))
-		weight := Weight{1, uint64(test.memberCount)}
+		weight := Weight{1, uint64(test.memberCount), 0}
 		update := make([]int32, test.parameterCount)
 		encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, MemberCount: test.memberCount}
 		for range test.drawCount {

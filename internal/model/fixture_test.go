@@ -75,13 +75,14 @@ func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (ne
 	update := make([]int32, manifest.GetUpdateLength(nil))
 	aggregate := make([]int32, len(update))
 	for range count {
-		clipping = requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, count}, random))
+		clipping = requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, count, 0}, random))
 		for index, value := range update {
 			aggregate[index] += value
 		}
 	}
-	test := NewNormTest(ComputeNorm(aggregate), count*manifest.NewBudgets(encoding).ComputeBudget(Weight{1, count}), 1)
-	next, _ = manifest.ApplyAggregate(global, aggregate, encoding, Weight{count, count}, test)
+	budget := manifest.NewBudgets(encoding).ComputeBudget(Weight{1, count, 0})
+	test := NewNormTest(ComputeNorm(aggregate), count*budget, 1)
+	next, _ = manifest.ApplyAggregate(global, aggregate, encoding, Weight{count, count, 0}, test)
 	return next, clipping
 }
 
@@ -127,12 +128,12 @@ func (consortium *testConsortium) applyRound(trainedFiles ...[]byte) {
 	aggregate := make([]int32, len(update))
 	for _, trained := range slices.Backward(trainedFiles) {
 		consortium.encoding.NormLevels = requireValue(manifest.EncodeUpdate(update, consortium.global, trained,
-			encoding, Weight{1, count}, consortium.source)).Levels
+			encoding, Weight{1, count, 0}, consortium.source)).Levels
 		for index, value := range update {
 			aggregate[index] += value
 		}
 	}
-	consortium.global, _ = manifest.ApplyAggregate(consortium.global, aggregate, encoding, Weight{count, count},
+	consortium.global, _ = manifest.ApplyAggregate(consortium.global, aggregate, encoding, Weight{count, count, 0},
 		passedTest)
 }
 

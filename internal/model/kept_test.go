@@ -51,7 +51,7 @@ func TestTrainingOfATensorThatCannotBeAveragedIsRefused(t *testing.T) {
 		}
 		encode := func(trained []byte, overrides ...Override) error {
 			manifest, global := inferModel(build(0), overrides...)
-			_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1})
+			_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1, 0})
 			return err
 		}
 		checkError(t, encode(build(1)), `tensor "table" has changed, but dtype `+string(dtype))
@@ -73,7 +73,7 @@ func TestIgnoredChangesAreListed(t *testing.T) {
 			newCounter("norm.num_batches_tracked", uint64(value)), newCounter("step", uint64(value)))
 	}
 	manifest, global := inferModel(build(0), Override{"frozen", Kept}, Override{"local", Kept})
-	requireValue(encodeUpdate(manifest, global, build(1), newPlainEncoding(4, 1), Weight{1, 1}))
+	requireValue(encodeUpdate(manifest, global, build(1), newPlainEncoding(4, 1), Weight{1, 1, 0}))
 	actual := requireValue(manifest.ListIgnoredTensors(global, build(1)))
 	if expected := []string{"local", "step"}; !slices.Equal(actual, expected) {
 		t.Errorf("ignored tensors are %q, expected %q", actual, expected)

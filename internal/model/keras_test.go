@@ -47,8 +47,8 @@ func TestServerMomentumKeepsAKerasVariancePositive(t *testing.T) {
 	encoding := newPlainEncoding(0, 1)
 	optimizer := Optimizer{Algorithm: FedAvgM, LearningRate: 1, Momentum: 0.9}
 	for range 2 {
-		update := requireValue(encodeUpdate(manifest, state.Model, trained, encoding, Weight{1, 1}))
-		state, _ = manifest.ApplyOptimizer(optimizer, state, update, encoding, Weight{1, 1}, passedTest)
+		update := requireValue(encodeUpdate(manifest, state.Model, trained, encoding, Weight{1, 1, 0}))
+		state, _ = manifest.ApplyOptimizer(optimizer, state, update, encoding, Weight{1, 1, 0}, passedTest)
 	}
 	if actual := readValues(state.Model, "3"); computeDistance(actual, []float64{0.1, 0.2}) > 1e-6 {
 		t.Errorf("variances=%g, expected [0.1 0.2]", actual)

@@ -24,7 +24,7 @@ func TestFusedKernelsMatchGeneralPath(t *testing.T) {
 			manifest, global := inferModel(buildFile(nil, newTensor("a", dtype, globalValue)))
 			aggregate := make([]int32, manifest.GetUpdateLength(nil))
 			aggregate[0] = sum
-			next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{1, 3}, passedTest)
+			next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{1, 3, 0}, passedTest)
 			return float32(readValues(next, "a")[0])
 		}
 		if actual, expected := applySum(safetensors.F32), applySum(safetensors.F64); actual != expected {

@@ -55,7 +55,7 @@ func TestHessianIsResolvedOrReported(t *testing.T) {
 		manifest, global := inferModel(buildF64(make([]float64, len(expected))...))
 		encoding := Encoding{MemberCount: test.memberCount}
 		encoding.NormLevels = NormLevels{ComputeNormLevel(math.Sqrt(sumFloatSquares(expected)))}
-		weight := Weight{1, uint64(test.memberCount)}
+		weight := Weight{1, uint64(test.memberCount), 0}
 		update := make([]int32, manifest.GetUpdateLength(nil))
 		clipping := requireValue(manifest.EncodeUpdate(update, global, buildF64(expected...), encoding, weight,
 			rand.NewChaCha8([32]byte{})))

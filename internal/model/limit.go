@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"tavora.example/fedledger/internal/parallel"
 )
@@ -65,6 +66,9 @@ func (manifest *Manifest) listLimitFactors(encoding Encoding) []float64 {
 
 // listLimits is ListNormLimits in manifest order.
 func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) []float64 {
+	if encoding.HasNoise() {
+		return slices.Repeat([]float64{encoding.NormLimit}, len(manifest.Tensors))
+	}
 	if encoding.NormLimit != 0 {
 		return manifest.listFixedLimits(globalTensors, encoding)
 	}

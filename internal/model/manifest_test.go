@@ -155,7 +155,7 @@ func TestTiedTensors(t *testing.T) {
 		}
 	}
 	trained := buildFile(nil, newF32(source, 3, 4), newF32(alias, 3, 5))
-	_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1})
+	_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1, 0})
 	checkError(t, err, "are tied, but their values differ")
 }
 

@@ -16,17 +16,17 @@ func TestMetricsAreClampedToTheirRange(t *testing.T) {
 	encodeLoss := func(text string) (sums MetricSums, err error) {
 		trained := buildFile(map[string]string{MetricKeyPrefix + "loss": text}, newF32("weight", 5))
 		update := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
-		_, err = manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, 1}, rand.NewChaCha8([32]byte{}))
+		_, err = manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, 1, 0}, rand.NewChaCha8([32]byte{}))
 		return SumMetrics(update[manifest.GetUpdateLength(nil):]), err
 	}
 	for text, expected := range map[string]float64{"1.25": 1.25, "-3": 0, "9": 4, "1e999": 4, "inf": 4} {
-		mean := encoding.DecodeMetrics(requireValue(encodeLoss(text)), Weight{1, 1})[0]
+		mean := encoding.DecodeMetrics(requireValue(encodeLoss(text)), Weight{1, 1, 0})[0]
 		actual := encoding.Metrics[0].ComputeValue(mean.Score)
 		if math.Abs(actual-expected) > 4.0/rosterVoteCount || mean.Coverage < 1-1e-6 {
 			t.Errorf("loss %s gives %g with coverage %g, expected %g and 1", text, actual, mean.Coverage, expected)
 		}
 	}
-	if mean := encoding.DecodeMetrics(requireValue(encodeLoss("nan")), Weight{1, 1})[0]; mean.Coverage != 0 {
+	if mean := encoding.DecodeMetrics(requireValue(encodeLoss("nan")), Weight{1, 1, 0})[0]; mean.Coverage != 0 {
 		t.Errorf("loss nan gives %+v, expected no report", mean)
 	}
 	_, err := encodeLoss("low")
@@ -44,7 +44,7 @@ func sumReports(encoding Encoding, reportCount int, random *rand.ChaCha8) []int3
 			metadata[MetricKeyPrefix+"accuracy"] = "0.95"
 		}
 		trained := buildFile(metadata, newF32("weight", 5))
-		weight := Weight{1, uint64(encoding.MemberCount)}
+		weight := Weight{1, uint64(encoding.MemberCount), 0}
 		requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 		for index, value := range update {
 			aggregate[index] += value
@@ -63,7 +63,7 @@ func TestMeanOfAMetricIsUnbiasedAndWithinTheStatedDeviation(t *testing.T) {
 		encoding := newDefaultEncoding()
 		encoding.MemberCount = test.memberCount
 		encoding.Metrics = testMetrics[:1]
-		weights := slices.Repeat([]Weight{{1, uint64(test.memberCount)}}, test.memberCount)
+		weights := slices.Repeat([]Weight{{1, uint64(test.memberCount), 0}}, test.memberCount)
 		coverage := float64(test.reportCount) / float64(test.memberCount)
 		deviation := encoding.GetMeanDeviation(weights, coverage)
 		var errorSum, squaredErrorSum, meanCoverage float64
@@ -106,7 +106,7 @@ func TestForgedVotesDiscardAMetric(t *testing.T) {
 		if counterChanges == [4]int32{} {
 			expected = float64(SumMetrics(honest)[0].Coverage.For) / rosterVoteCount
 		}
-		if actual := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4})[0].Coverage; actual != expected {
+		if actual := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4, 0})[0].Coverage; actual != expected {
 			t.Errorf("counterChanges=%d: coverage=%g, expected %g", counterChanges, actual, expected)
 		}
 	}
@@ -122,7 +122,7 @@ func TestMeanIsExactIfAllReportAndTheExactTallyIsInvalidOtherwise(t *testing.T) 
 		aggregate := make([]int32, len(update))
 		for member, report := range reports {
 			trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
-			weight := Weight{uint64(member + 1), 10}
+			weight := Weight{uint64(member + 1), 10, 0}
 			requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 			for index, value := range update {
 				aggregate[index] += value
@@ -131,7 +131,7 @@ func TestMeanIsExactIfAllReportAndTheExactTallyIsInvalidOtherwise(t *testing.T) 
 		return SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
 	}
 	for range 20 {
-		mean := encoding.DecodeMetrics(sumMetrics("0.1", "0.9", "0.5", "1"), Weight{10, 10})[0]
+		mean := encoding.DecodeMetrics(sumMetrics("0.1", "0.9", "0.5", "1"), Weight{10, 10, 0})[0]
 		if math.Abs(mean.Score-0.74) > 3e-4 || mean.Coverage < 0.999 {
 			t.Fatalf("mean=%+v, expected the score 0.74 with coverage 1", mean)
 		}
@@ -148,7 +148,7 @@ func TestForgedExactTallyIsIgnored(t *testing.T) {
 	for slot := range slotCount {
 		aggregate[2*tallyLength+slotCount+slot]++
 	}
-	if mean := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4})[0]; math.Abs(mean.Score-0.95) > 1e-3 {
+	if mean := encoding.DecodeMetrics(SumMetrics(aggregate), Weight{4, 4, 0})[0]; math.Abs(mean.Score-0.95) > 1e-3 {
 		t.Errorf("mean=%+v, expected the score 0.95", mean)
 	}
 }

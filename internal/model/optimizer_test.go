@@ -20,7 +20,7 @@ func applyStep(
 	t testing.TB, manifest *Manifest, optimizer Optimizer, state TrainingState, aggregate []int32, normLimit float64,
 ) TrainingState {
 	next, isApplied := manifest.ApplyOptimizer(optimizer, state, aggregate, newPlainEncoding(normLimit, 1),
-		Weight{1, 1}, NormTest{IsPassed: true})
+		Weight{1, 1, 0}, NormTest{IsPassed: true})
 	if !isApplied {
 		t.Fatal("isApplied=false, expected true")
 	}

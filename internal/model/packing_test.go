@@ -42,7 +42,7 @@ func TestOnlyLargeWeightsArePacked(t *testing.T) {
 	}
 	small := NewFlatManifest(minBlockLength - 1)
 	packed, plain := small.NewBudgets(newPackedEncoding(4)), small.NewBudgets(newDefaultEncoding())
-	if packed.scale != plain.scale || packed.ComputePackedLimit(Weight{1, 4}) != math.MaxInt32 {
+	if packed.scale != plain.scale || packed.ComputePackedLimit(Weight{1, 4, 0}) != math.MaxInt32 {
 		t.Errorf("a model without a block has the budgets %+v, expected those of 31 bits, %+v", packed, plain)
 	}
 }
@@ -69,7 +69,7 @@ func TestSumOfPackedUpdatesUnpacksExactlyInAnyRanges(t *testing.T) {
 		for _, count := range sampleCounts {
 			update := make([]int32, length)
 			for index, sign := range signs {
-				update[index] = sign * budgets.ComputePackedLimit(Weight{count, totalCount})
+				update[index] = sign * budgets.ComputePackedLimit(Weight{count, totalCount, 0})
 				expected[index] += update[index]
 			}
 			elements := make([]uint32, len(sum))
@@ -95,7 +95,7 @@ func TestSumOfPackedUpdatesUnpacksExactlyInAnyRanges(t *testing.T) {
 
 func TestCoordinateBeyondThePackedRangeIsRefused(t *testing.T) {
 	manifest := NewFlatManifest(1<<16 + 1)
-	budgets, weight := manifest.NewBudgets(newPackedEncoding(2400)), Weight{1, 2400}
+	budgets, weight := manifest.NewBudgets(newPackedEncoding(2400)), Weight{1, 2400, 0}
 	update := make([]int32, 1<<16+1)
 	update[0], update[1], update[1<<16] = 9, -9, 100 // The last coordinate is not packed.
 	if err := budgets.CheckEncoded(update, weight); err != nil {
@@ -116,7 +116,7 @@ func TestUniformGarbageFailsTheNormTestOfAPackedRound(t *testing.T) {
 	for _, manifest := range []*Manifest{NewFlatManifest(minBlockLength), NewFlatManifest(1 << 16), withScalar} {
 		for _, memberCount := range []int{2, 40, 500, 1100, 2400, MaxPackedMemberCount} {
 			budgets := manifest.NewBudgets(newPackedEncoding(memberCount))
-			budget := uint64(memberCount) * budgets.ComputeBudget(Weight{1, uint64(memberCount)})
+			budget := uint64(memberCount) * budgets.ComputeBudget(Weight{1, uint64(memberCount), 0})
 			// A coordinate that is not packed would fail the test by itself, so it stays zero.
 			aggregate := make([]int32, manifest.GetUpdateLength(nil))
 			elements := make([]int32, budgets.packing.CountPackedCoordinates()/2)

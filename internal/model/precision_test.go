@@ -83,7 +83,7 @@ func measureRoundingError(t *testing.T, manifest *Manifest, encoding Encoding) f
 		tensors = append(tensors, newF32(spec.Name, values...))
 	}
 	global, trained := requireValue(manifest.Canonicalize(buildFile(nil, zeros...))), buildFile(nil, tensors...)
-	weight := Weight{1, uint64(encoding.MemberCount)}
+	weight := Weight{1, uint64(encoding.MemberCount), 0}
 	_, clipping, err := manifest.ReportUpdate(global, trained, encoding, weight)
 	encoding.NormLevels = requireValue(clipping, err).Levels
 	update := requireValue(encodeUpdate(manifest, global, trained, encoding, weight))
@@ -108,7 +108,7 @@ func TestRoundingErrorIsAtMostOnePercentInLargeRosters(t *testing.T) {
 			encoding.MemberCount = test.memberCount
 			if size := test.hospitalSize; size > 0 { // The round has two mask layers.
 				encoding.ScaleLimit = manifest.NewBudgets(encoding).ComputeScaleLimit(
-					Weight{uint64(size), uint64(test.memberCount)}, size, layerproof.MaxBatchBudget)
+					Weight{uint64(size), uint64(test.memberCount), 0}, size, layerproof.MaxBatchBudget)
 			}
 			predicted := manifest.ComputeRoundingError(encoding)
 			// A smaller error would cost bits of the aggregate.
@@ -151,7 +151,7 @@ func TestEachElementIsWithinItsListedBound(t *testing.T) {
 				for member := range uint64(memberCount) {
 					trained := buildFile(nil, newTensor("a", dtype, 40+0.6*random.Float64(), -3-0.6*random.Float64()),
 						newF32("b", 0, 1e-3))
-					weight := Weight{member + 1, total}
+					weight := Weight{member + 1, total, 0}
 					for index, value := range requireValue(encodeUpdate(manifest, global, trained, encoding, weight)) {
 						aggregate[index] += value
 					}
@@ -159,7 +159,7 @@ func TestEachElementIsWithinItsListedBound(t *testing.T) {
 						expected[index] += value * weight.getFraction()
 					}
 				}
-				next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{total, total}, passedTest)
+				next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{total, total, 0}, passedTest)
 				for index, actual := range readValues(next, "a") {
 					if math.Abs(actual-expected[index]) > bound {
 						t.Errorf("%s, memberCount=%d: value=%g, expected %g within %g",

@@ -42,7 +42,7 @@ func TestRotatedAggregateGivesAFixedModel(t *testing.T) {
 	}
 	encoding := newPackedEncoding(500)
 	encoding.NormLevels = NormLevels{UnitNormLevel}
-	next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{499, 500}, passedTest)
+	next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{499, 500, 0}, passedTest)
 	const expected = "5fb26e194d0c8273cab296bf838a14d9b1ec800c62df57ed5fcde40344e9e94a"
 	if actual := wire.HashBytes(next).String(); actual != expected {
 		t.Errorf("the next model has the digest %s, expected %s", actual, expected)
@@ -56,7 +56,7 @@ func TestLargestUnpackedSumsRotateBackWithoutOverflow(t *testing.T) {
 		maxBlockLength/2)
 	aggregate := make([]int32, maxBlockLength)
 	manifest.NewPacking(encoding).Unpack(aggregate, elements, 0)
-	next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{4, 4}, passedTest)
+	next, _ := manifest.ApplyAggregate(global, aggregate, encoding, Weight{4, 4, 0}, passedTest)
 	name := manifest.Tensors[0].Name
 	expected := float64(ComputeNorm(aggregate)) * requireValue(manifest.ListNormLimits(global, encoding))[name] /
 		float64(manifest.NewBudgets(encoding).scale)
@@ -92,7 +92,7 @@ func TestPackedUpdateOfAnyShapeIsUnclippedAndHasThePredictedError(t *testing.T) 
 	for name, values := range drawShapes(length) {
 		trained := buildTable(values)
 		for _, memberCount := range []int{4, 500, 2400, MaxPackedMemberCount} {
-			encoding, weight := newPackedEncoding(memberCount), Weight{1, uint64(memberCount)}
+			encoding, weight := newPackedEncoding(memberCount), Weight{1, uint64(memberCount), 0}
 			_, clipping, _ := manifest.ReportUpdate(global, trained, encoding, weight)
 			encoding.NormLevels = clipping.Levels
 			update := make([]int32, length)
@@ -117,7 +117,7 @@ func TestMeanOfPackedUpdatesHasNoBias(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("table", make([]float64, length)...)))
 	values := drawShapes(length)["heavy tails"]
 	encoding := newPackedEncoding(memberCount)
-	_, clipping, _ := manifest.ReportUpdate(global, buildTable(values), encoding, Weight{1, memberCount})
+	_, clipping, _ := manifest.ReportUpdate(global, buildTable(values), encoding, Weight{1, memberCount, 0})
 	encoding.NormLevels = clipping.Levels
 	next, _ := runRound(manifest, global, buildTable(values), encoding)
 	// One update has a squared error of up to 40%, which the mean divides by memberCount.
@@ -133,7 +133,7 @@ func TestBlockBeyondThePackedRangeIsClippedInItsDirection(t *testing.T) {
 	manifest, global := inferModel(buildFile(nil, newF32("table", make([]float64, length)...)))
 	values := make([]float64, length)
 	copy(values[maxBlockLength:], drawShapes(maxBlockLength)["heavy tails"])
-	encoding, weight := newPackedEncoding(500), Weight{1, 500}
+	encoding, weight := newPackedEncoding(500), Weight{1, 500, 0}
 	// This level is that of the norm, which the limit admits. But all of it is in one block.
 	encoding.NormLevels = NormLevels{ComputeNormLevel(computeDistance(values, make([]float64, length))) - 1}
 	update := make([]int32, length)
@@ -162,7 +162,7 @@ func TestFixedLimitClipsAllWeightsAlikeInsteadOfClampingThem(t *testing.T) {
 	}
 	manifest, global := inferModel(build(make([]float64, length)))
 	values := drawShapes(length)["normal"]
-	encoding, weight := newPackedEncoding(500), Weight{1, 500}
+	encoding, weight := newPackedEncoding(500), Weight{1, 500, 0}
 	encoding.NormLimit = 1.1 * computeDistance(values, make([]float64, length))
 	update := make([]int32, manifest.GetUpdateLength(nil))
 	clipping := requireValue(manifest.EncodeUpdate(update, global, build(values), encoding, weight,
@@ -186,7 +186,7 @@ func TestFirstPackedRoundResolvesASmallStepOrIsClipped(t *testing.T) {
 			values[index] += relativeStep * step
 		}
 		trained := buildTable(values)
-		reports, clipping, _ := manifest.ReportUpdate(global, trained, newPackedEncoding(500), Weight{1, 500})
+		reports, clipping, _ := manifest.ReportUpdate(global, trained, newPackedEncoding(500), Weight{1, 500, 0})
 		if clipping.IsClipped() != isClipped || reports[0].RoundingError > 0.3 {
 			t.Errorf("a step of %g of the values has the clipping %+v and the error %.3g, expected isClipped=%t and "+
 				"at most 0.3", relativeStep, clipping, reports[0].RoundingError, isClipped)
@@ -230,7 +230,7 @@ func BenchmarkPackedRound(b *testing.B) {
 	trained := buildFile(nil, newF32(manifest.Tensors[0].Name, values...))
 	update := make([]int32, len(values))
 	for name, isPacked := range map[string]bool{"31 bits": false, "15 bits": true} {
-		encoding, weight := Encoding{MemberCount: 500, IsPacked: isPacked}, Weight{1, 500}
+		encoding, weight := Encoding{MemberCount: 500, IsPacked: isPacked}, Weight{1, 500, 0}
 		budgets := manifest.NewBudgets(encoding)
 		elementCount := len(update) - budgets.packing.CountPackedCoordinates()/2
 		runStep := func(step string, run func()) {

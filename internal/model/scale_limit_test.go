@@ -15,11 +15,11 @@ func TestScaleLimitFitsTheHeaviestBatch(t *testing.T) {
 		{1030, 1024, MaxUpdateLength, true}, {30_000, 1024, MaxUpdateLength, true},
 	} {
 		encoding := Encoding{MemberCount: test.rosterSize}
-		memberWeight := Weight{1, uint64(test.rosterSize)}
+		memberWeight := Weight{1, uint64(test.rosterSize), 0}
 		manifest := NewFlatManifest(test.parameterCount)
 		budgets := manifest.NewBudgets(encoding)
 		original := budgets.ComputeBudget(memberWeight)
-		encoding.ScaleLimit = budgets.ComputeScaleLimit(Weight{uint64(test.batchSize), uint64(test.rosterSize)},
+		encoding.ScaleLimit = budgets.ComputeScaleLimit(Weight{uint64(test.batchSize), uint64(test.rosterSize), 0},
 			test.batchSize, layerproof.MaxBatchBudget)
 		budget := manifest.NewBudgets(encoding).ComputeBudget(memberWeight)
 		if uint64(test.batchSize)*budget > layerproof.MaxBatchBudget || (budget < original) != test.isReduced {

@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,9 @@ func (manifest *Manifest) matchTrainedTensors(data []byte) ([][]byte, error) {
 	file, err := safetensors.Parse(data)
 	if err != nil {
 		return nil, err
+	}
+	if _, isSum := file.Metadata[PatientClipNormKey]; isSum {
+		return nil, errors.New("the file is a sum of patients' steps, which needs privacy_unit=patient")
 	}
 	tensors, err := manifest.orderTensors(manifest.removeAliases(file.Tensors))
 	if err != nil {

@@ -14,7 +14,7 @@ func TestUpdateMayOmitKeptTensors(t *testing.T) {
 		t.Errorf("backbone and head are %v, expected 7 and 1", actual)
 	}
 	withoutHead := buildFile(nil, newF32("backbone", 7))
-	_, err := encodeUpdate(manifest, global, withoutHead, newPlainEncoding(1, 1), Weight{1, 1})
+	_, err := encodeUpdate(manifest, global, withoutHead, newPlainEncoding(1, 1), Weight{1, 1, 0})
 	checkError(t, err, `tensor "head" is missing; only a tensor with the rule "kept" may be omitted`)
 	_, err = manifest.Canonicalize(buildFile(nil, newF32("head", 1)))
 	checkError(t, err, `tensor "backbone" is missing`)
@@ -29,7 +29,7 @@ func TestUpdateMayHoldTiedTensorsThatTheModelOmits(t *testing.T) {
 	}
 	for _, values := range [][]float64{{1, 3}, {1}} {
 		trained = buildFile(nil, newF32("lm_head.weight", values...), newF32("shared.weight", 1, 2))
-		_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1})
+		_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1, 0})
 		checkError(t, err, `tensor "lm_head.weight" is not in the model's manifest`)
 	}
 }
@@ -38,7 +38,7 @@ func TestSliceIsNotAcceptedAsATie(t *testing.T) {
 	fused := newF32("fused.weight", 1, 2, 3)
 	manifest, global := inferModel(buildFile(map[string]string{"query.weight": "fused.weight"}, fused))
 	trained := buildFile(nil, fused, newF32("query.weight", 1))
-	_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1})
+	_, err := encodeUpdate(manifest, global, trained, newPlainEncoding(1, 1), Weight{1, 1, 0})
 	checkError(t, err, "a slice is not a tie")
 	ties := map[string]string{TiedKey: `{"query.weight": "fused.weight"}`}
 	_, err = InferManifest(buildFile(ties, fused, newF32("query.weight", 1)), InferOptions{})

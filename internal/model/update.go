@@ -26,6 +26,7 @@ type update struct {
 type tensorUpdate struct {
 	TensorSpec
 	tensorSummary
+	// global is nil if trained holds differences.
 	global, trained []byte
 	isStatistic     bool
 	// limit is as in ListNormLimits, and factor multiplies the differences.
@@ -53,6 +54,9 @@ type tensorSummary struct {
 func (manifest *Manifest) EncodeUpdate(
 	destination []int32, global, trained []byte, encoding Encoding, weight Weight, random io.Reader,
 ) (Clipping, error) {
+	if encoding.HasNoise() {
+		return Clipping{}, errors.New("the encoding has differential privacy, which needs EncodeNoisyUpdate")
+	}
 	count := manifest.GetUpdateLength(encoding.Metrics)
 	if len(destination) != count {
 		return Clipping{}, fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
@@ -129,6 +133,10 @@ func (tensor *tensorUpdate) forEachTile(first, end int, visit func(start int, di
 // loadDifferences fills differences and trained, which are equally long, from the coordinate start on.
 func (tensor *tensorUpdate) loadDifferences(differences, trained []float64, start int) {
 	offset := start * tensor.DType.GetSize()
+	if tensor.global == nil {
+		tensor.DType.DecodeFloats(differences, tensor.trained[offset:])
+		return
+	}
 	if tensor.DType == safetensors.F32 {
 		subtractF32(differences, trained, tensor.global[offset:], tensor.trained[offset:])
 		return

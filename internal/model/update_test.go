@@ -37,7 +37,7 @@ func TestMeanIsWithinRoundingBound(t *testing.T) {
 		}
 		aggregate := make([]int32, manifest.GetUpdateLength(nil))
 		for index, count := range sampleCounts {
-			weight := Weight{count, credited.TotalSampleCount}
+			weight := Weight{count, credited.TotalSampleCount, 0}
 			update := requireValue(encodeUpdate(manifest, global, trainedFiles[index], encoding, weight))
 			for position, value := range update {
 				aggregate[position] += value
@@ -79,19 +79,19 @@ func TestEncodeUpdateNamesCause(t *testing.T) {
 		`"a" is missing`:                         buildFile(nil, step),
 		"trained model: truncated file":          global[:len(global)-1],
 	} {
-		_, err := encodeUpdate(manifest, global, trained, encoding, Weight{1, 2})
+		_, err := encodeUpdate(manifest, global, trained, encoding, Weight{1, 2, 0})
 		checkError(t, err, expected)
 	}
-	_, err := encodeUpdate(manifest, global, global, encoding, Weight{0, 2})
+	_, err := encodeUpdate(manifest, global, global, encoding, Weight{0, 2, 0})
 	checkError(t, err, "sample count is 0")
-	_, err = manifest.EncodeUpdate([]int32{0}, global, global, encoding, Weight{1, 2}, nil)
+	_, err = manifest.EncodeUpdate([]int32{0}, global, global, encoding, Weight{1, 2, 0}, nil)
 	checkError(t, err, "len(destination)=1, expected 2")
 	renamed := bytes.ReplaceAll(global, []byte("step"), []byte("stop"))
-	_, err = encodeUpdate(manifest, renamed, global, encoding, Weight{1, 2})
+	_, err = encodeUpdate(manifest, renamed, global, encoding, Weight{1, 2, 0})
 	checkError(t, err, "global model: not a canonical")
 	manifest, global = inferModel(buildFile(nil, newTensor("a", safetensors.F64, 0)))
 	huge := buildFile(nil, newTensor("a", safetensors.F64, 1e200))
-	_, err = encodeUpdate(manifest, global, huge, encoding, Weight{1, 2})
+	_, err = encodeUpdate(manifest, global, huge, encoding, Weight{1, 2, 0})
 	checkError(t, err, "the squared norm of the update is not finite")
 }
 
@@ -104,9 +104,9 @@ func TestApplyAggregateKeepsGlobal(t *testing.T) {
 		credited  Weight
 		result    NormTest
 	}{
-		"failed test": {[]int32{1, 1}, Weight{1, 2}, NormTest{}},
-		"length":      {[]int32{1}, Weight{1, 2}, passedTest},
-		"no samples":  {[]int32{1, 1}, Weight{0, 2}, passedTest},
+		"failed test": {[]int32{1, 1}, Weight{1, 2, 0}, NormTest{}},
+		"length":      {[]int32{1}, Weight{1, 2, 0}, passedTest},
+		"no samples":  {[]int32{1, 1}, Weight{0, 2, 0}, passedTest},
 	} {
 		encoding := newPlainEncoding(1, 2)
 		next, isApplied := manifest.ApplyAggregate(global, test.aggregate, encoding, test.credited, test.result)
@@ -135,7 +135,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	}
 	manifest, global := inferModel(drawFile())
 	trained := drawFile()
-	weight := Weight{7, 23}
+	weight := Weight{7, 23, 0}
 	encoding := newPlainEncoding(345.6, 3)
 	update := requireValue(encodeUpdate(manifest, global, trained, encoding, weight))
 	next, _ := manifest.ApplyAggregate(global, update, encoding, weight, passedTest)
@@ -162,7 +162,7 @@ func TestReportUpdate(t *testing.T) {
 	disableF32Digits(t)
 	manifest, global := inferModel(buildFile(nil, newF32("a", 1, 1, 1), newF32("empty"), newF32("frozen", 2)))
 	trained := buildFile(nil, newF32("a", -2.125, 101, math.NaN()), newF32("empty"), newF32("frozen", 2))
-	actual, _, err := manifest.ReportUpdate(global, trained, newPlainEncoding(8, 2), Weight{1, 1 << 23})
+	actual, _, err := manifest.ReportUpdate(global, trained, newPlainEncoding(8, 2), Weight{1, 1 << 23, 0})
 	checkError(t, err, "value NaN is not finite")
 	expected := []TensorReport{
 		{
@@ -194,7 +194,7 @@ func BenchmarkRound(b *testing.B) {
 				return buildFile(nil, newTensor("a", test.dtype, values...))
 			}
 			manifest, global := inferModel(drawFile())
-			trained, weight := drawFile(), Weight{1, 2400}
+			trained, weight := drawFile(), Weight{1, 2400, 0}
 			encoding := Encoding{NormLimit: 1, StatisticsLimit: 1, MemberCount: 2400}
 			random := rand.NewChaCha8([32]byte{})
 			update := requireValue(encodeUpdate(manifest, global, trained, encoding, weight))

@@ -65,6 +65,7 @@ func (source *logSource) AnswerGovernance() {
 	overview := state.Governance.GetOverview(hospital, source.request.Proposal)
 	overview.Epoch = state.Domain.Epoch
 	overview.Model = state.StudyState.Model
+	overview.SpentRho = state.StudyState.SpentRho
 	source.request.Respond(&protocol.Response{Overview: overview})
 }
 

@@ -67,6 +67,7 @@ func (node *Node) GetStatus() *protocol.Status {
 	status.IsKeyRejected = node.peers.IsKeyRejected(state.Committee)
 	status.Privacy = string(state.Study.Settings.GetPrivacy())
 	status.PrivacyObstacle = state.Study.DescribePrivacyObstacle(status.Hospital)
+	status.PrivacyBudget = state.GetBudget()
 	status.UpdateBits, status.PackingObstacle = state.Study.DescribePacking()
 	status.HasLostLedger = node.firstStart.hasLostLedger
 	status.AwaitedHospitals = node.listAwaitedHospitals()

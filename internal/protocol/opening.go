@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -30,6 +31,8 @@ type Opening struct {
 	FormerPolicies    map[string]membership.Policy `cbor:",omitempty"`
 	// Steps lists the latest rounds that have led to Model, oldest first.
 	Steps []ModelStep `cbor:",omitempty"`
+	// SpentRho is the cost of all earlier releases with differential privacy.
+	SpentRho differential.Decimal `cbor:",omitempty"`
 }
 
 // GetEnrollmentDigest returns the digest of the enrollments of hospital, or 0 if the opening has none.
@@ -65,6 +68,7 @@ func (opening *Opening) GetVectorLength() int {
 func (opening *Opening) GetEncoding(roster *Roster) model.Encoding {
 	encoding := opening.Settings.GetEncoding(opening.NormLevels, len(roster.Members))
 	encoding.ScaleLimit = roster.ScaleLimit
+	encoding.ClipScale = roster.ClipScale
 	return encoding
 }
 
@@ -98,6 +102,11 @@ type Roster struct {
 	RaisedMembers Bitmap `cbor:",omitempty"`
 	// FrozenWeights is parallel to Members after a cohort's first release, and then replaces the sample counts.
 	FrozenWeights []uint32 `cbor:",omitempty"`
+	// The remaining fields are set under differential privacy. ClipScale is model.Encoding.ClipScale, NoiseCoverage is
+	// differential.Calibration.Coverage, and NoiseVariances holds model.Weight.NoiseVariance by hospital index.
+	ClipScale      uint64               `cbor:",omitempty"`
+	NoiseCoverage  differential.Decimal `cbor:",omitempty"`
+	NoiseVariances []uint64             `cbor:",omitempty"`
 }
 
 // GetWeight returns the weight of the member at position, which checked in with sampleCount, and the roster's total.
@@ -107,7 +116,12 @@ func (roster *Roster) GetWeight(position int, sampleCount uint32) model.Weight {
 	} else if roster.RaisedMembers.IsSet(position) {
 		sampleCount = roster.WeightFloor
 	}
-	return model.Weight{SampleCount: uint64(min(sampleCount, roster.WeightCap)), TotalSampleCount: roster.TotalWeight}
+	sampleCount = min(sampleCount, roster.WeightCap)
+	weight := model.Weight{SampleCount: uint64(sampleCount), TotalSampleCount: roster.TotalWeight}
+	if len(roster.NoiseVariances) > 0 {
+		weight.NoiseVariance = roster.NoiseVariances[roster.Members[position].Hospital]
+	}
+	return weight
 }
 
 // MemberList has a fixed-width binary form, because every workstation decodes the whole roster.

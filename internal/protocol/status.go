@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -59,6 +60,8 @@ type Status struct {
 	// Privacy is the policy. PrivacyObstacle says why it keeps all workstations of Hospital out of rounds, if it does.
 	Privacy         string `json:"privacy,omitempty"`
 	PrivacyObstacle string `json:"privacy_obstacle,omitempty"`
+	// PrivacyBudget is nil without differential privacy.
+	PrivacyBudget *differential.Budget `json:"privacy_budget,omitempty"`
 	// UpdateBits and PackingObstacle are the results of membership.Study.DescribePacking for Round.
 	UpdateBits      int    `json:"update_bits,omitempty"`
 	PackingObstacle string `json:"packing_obstacle,omitempty"`

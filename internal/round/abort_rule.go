@@ -18,6 +18,9 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 	if err := state.checkCohortIsComplete(roster, isSurvivor, action); err != nil {
 		return err
 	}
+	if err := roster.checkCoverage(isSurvivor, action); err != nil {
+		return err
+	}
 	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
 	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
 	survivorCount := roster.countOutsideLargestHospitals(func(position int) bool { return isSurvivor[position] })
@@ -36,7 +39,8 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 		return isSurvivor[position] && maxCoverRatio*roster.GetMemberWeight(position).SampleCount >= maxWeight
 	})
 	minCoverCount := computeMinCoverCount(minSurvivorCount)
-	if coverCount < minCoverCount {
+	// Noise hides an update whatever the others weigh, and its roster has no weight floor.
+	if coverCount < minCoverCount && !state.Study.Settings.IsDifferential() {
 		return fmt.Errorf("%d workstations with at least 1/%d of the largest weight (%d) %s outside the %d hospitals "+
 			"with the most, expected at least %d",
 			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)

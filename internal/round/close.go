@@ -1,6 +1,8 @@
 package round
 
 import (
+	"errors"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
@@ -57,6 +59,7 @@ func (state *State) listCredited() []bool {
 
 func (state *State) closeUploads() {
 	if err := state.checkUnmaskingIsSafe(state.Roster, state.listCredited(), "were credited"); err != nil {
+		state.hasTooLittleNoise = errors.Is(err, errTooLittleNoise)
 		state.abortRound(err)
 		return
 	}
@@ -131,5 +134,7 @@ func (state *State) endRound(result auditlog.RoundResult) {
 	if state.Roster != nil {
 		result.DropoutCount = len(state.Roster.Members) - state.CountCredits()
 	}
-	state.Result, state.ResultIndex = &result, state.appendEntry(result)
+	state.Result = &result
+	result.Budget = state.GetBudget()
+	state.ResultIndex = state.appendEntry(result)
 }

@@ -179,6 +179,7 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 	replacement := state.applyGovernance(next)
 	state.carryModel(next, replacement)
 	state.carryFrozenWeights(next)
+	state.carryBudget(next)
 	state.carryInvestigation(next)
 	next.Frontier = state.Frontier.Clone()
 	return next

@@ -30,6 +30,7 @@ func NewHospitalView(opening *protocol.Opening, hospital identity.HospitalIndex,
 		Study: membership.Study{
 			Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused,
 			Configuration: opening.Configuration, Acceptances: opening.Acceptances,
+			IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
 		},
 	}
 	if count := len(enrollment.IDs); count > 0 {

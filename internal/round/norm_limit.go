@@ -41,6 +41,7 @@ func (report *HospitalReport) isClipped() bool {
 func (state *State) GetEncoding() model.Encoding {
 	encoding := state.Study.Settings.GetEncoding(state.StudyState.NormLevels, len(state.Roster.Members))
 	encoding.ScaleLimit = state.Roster.ScaleLimit
+	encoding.ClipScale = state.Roster.ClipScale
 	if state.Snapshot.IsBeforeProtocol5() {
 		encoding.LegacyMetricNoise = &model.LegacyMetricNoise{
 			Ratio: state.Study.Settings.GetLegacyNoiseRatio(), HasExactCoverage: state.Snapshot.IsProtocol3(),
@@ -63,7 +64,7 @@ func (context *Context) GetNormLimit() float64 {
 // computeNextNormLevels returns Snapshot.NormLevels for the round that follows, unless the model is replaced.
 func (state *State) computeNextNormLevels() model.NormLevels {
 	switch {
-	case state.Study.Settings.NormLimit != 0:
+	case !state.Study.Settings.HasAdaptiveLimits():
 		return nil
 	case state.Result.IsModelApplied || state.Result.IsRepeated:
 		return state.nextNormLevels
@@ -77,7 +78,7 @@ func (state *State) decideNormLevels() (isRepeated bool) {
 	current := state.StudyState.NormLevels
 	threshold := state.Committee.GetThreshold()
 	switch {
-	case state.Study.Settings.NormLimit != 0:
+	case !state.Study.Settings.HasAdaptiveLimits():
 	case state.Snapshot.IsBeforeProtocol5():
 		rule := levelRule{threshold: threshold, maxIncrease: 1, maxDecrease: 1, needsAgreement: true}
 		state.nextNormLevels = rule.adaptLevels(manifest, current, slices.Collect(maps.Values(state.noticeReports)))

@@ -81,7 +81,12 @@ func (state *State) sealRoster() {
 	}
 	roster.assignWeights(state.Context)
 	roster.addMaskLayers(state.Context)
-	roster.assignBudgets(state.Context)
+	if !state.Study.Settings.IsDifferential() {
+		roster.assignBudgets(state.Context)
+	} else if err := roster.assignNoise(state.Context); err != nil {
+		state.abortRound(err)
+		return
+	}
 	roster.GuiltyHospitals = state.ListGuiltyHospitals()
 	roster.Bytes = wire.Encode(roster.Roster)
 	digest := wire.HashBytes(roster.Bytes)

@@ -84,6 +84,8 @@ type State struct {
 	newEntries      [][]byte
 	// nextNormLevels is set at the close of the uploads.
 	nextNormLevels model.NormLevels
+	// hasTooLittleNoise is set if the close of the uploads has failed the coverage rule.
+	hasTooLittleNoise bool
 	// nextSubject is set by the result of an investigated round.
 	nextSubject *investigation.Subject
 	// evaluation is Snapshot.Evaluation with the round's own result.
@@ -126,6 +128,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Configuration:     members.Configuration,
 		Evaluation:        snapshot.Evaluation,
 		Steps:             snapshot.Steps,
+		SpentRho:          snapshot.SpentRho,
 	}
 	if snapshot.Version >= 4 {
 		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)
@@ -183,6 +186,10 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	}
 	if updateBits, _ := state.Study.DescribePacking(); updateBits == membership.PackedUpdateBits {
 		body.UpdateBits = updateBits
+	}
+	body.Budget = state.GetBudget()
+	if body.Budget != nil {
+		body.Delta = auditlog.FormatDecimal(members.Settings.GetDelta())
 	}
 	entry = auditlog.FormatEntry(body)
 	state.Frontier.Append(entry)

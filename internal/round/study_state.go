@@ -1,6 +1,7 @@
 package round
 
 import (
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -22,6 +23,10 @@ type StudyState struct {
 	FrozenWeights []FrozenWeights `cbor:",omitempty"`
 	// Steps is protocol.Opening.Steps.
 	Steps []protocol.ModelStep `cbor:",omitempty"`
+	// SpentRho is the cost of all releases with differential privacy. It never decreases.
+	SpentRho differential.Decimal `cbor:",omitempty"`
+	// LastLowCoverageRound is the last round whose noise allows for the dropout of f whole hospitals.
+	LastLowCoverageRound uint64 `cbor:",omitempty"`
 }
 
 // PublishedRound names the artifacts of one round.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sort"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
@@ -33,7 +34,9 @@ func (roster *Roster) sumWeights(isSelected []bool) model.Weight {
 	sum := model.Weight{TotalSampleCount: roster.TotalWeight}
 	for position := range roster.Members {
 		if isSelected[position] {
-			sum.SampleCount += roster.GetMemberWeight(position).SampleCount
+			weight := roster.GetMemberWeight(position)
+			sum.SampleCount += weight.SampleCount
+			sum.NoiseVariance += weight.NoiseVariance
 		}
 	}
 	return sum
@@ -60,7 +63,11 @@ func (roster *Roster) capWeights(context *Context) {
 		}) < minSurvivorCount
 	})
 	roster.WeightCap = uint32(min(uint64(weightCapRatio)*uint64(reference), math.MaxUint32))
-	if !context.Snapshot.IsProtocol3() {
+	settings := &context.Study.Settings
+	switch {
+	case settings.IsDifferential() && settings.PrivacyUnit == differential.Workstation:
+		roster.WeightCap = 1
+	case !settings.IsDifferential() && !context.Snapshot.IsProtocol3():
 		roster.raiseWeights(minSurvivorCount, weightCapRatio)
 	}
 }

@@ -25,12 +25,20 @@ func (client *Client) signAcceptance(
 	return membership.SignAcceptance(client.dialer.Key, genesis.ComputeLedgerID(), policy, sequence), nil
 }
 
-// PrepareAcceptance returns the action by which the hospital accepts privacy. For PrivacyCohort that is the cohort of
+// PrepareAcceptance returns the action by which the hospital accepts privacy. That covers the cohort or the budget of
 // overview, and no other.
 func (client *Client) PrepareAcceptance(
 	overview *governance.Overview, privacy membership.Privacy,
 ) (*governance.Action, error) {
-	acceptance, err := client.signAcceptance(overview, membership.NewPolicy(privacy, overview.Settings.Cohort))
+	policy := membership.NewPolicy(privacy, overview.Settings.Cohort)
+	if privacy == membership.PrivacyDifferential {
+		policy = overview.Settings.GetPolicy()
+	}
+	if policy.Privacy != privacy {
+		return nil, fmt.Errorf("the ledger has privacy=%s, so there is no budget to accept; propose or approve "+
+			"privacy=differential first", policy.Privacy)
+	}
+	acceptance, err := client.signAcceptance(overview, policy)
 	return &governance.Action{Accept: acceptance}, err
 }
 
@@ -78,7 +86,7 @@ func (client *Client) attachAcceptance(ctx context.Context, action *governance.A
 		return action, nil
 	}
 	policy, isSet := motion.Change.GetPolicy()
-	if !isSet || policy.Privacy.CheckIsChoice() != nil {
+	if !isSet || policy.Validate() != nil {
 		return action, nil
 	}
 	attached := *action

@@ -66,7 +66,10 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 		accepted = former
 		isKnownKey = false
 	}
-	study := membership.Study{Settings: opening.Settings, Acceptances: opening.Acceptances}
+	study := membership.Study{
+		Settings: opening.Settings, Acceptances: opening.Acceptances,
+		IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
+	}
 	switch obstacle := study.DescribePrivacyObstacle(source.Hospital); {
 	case obstacle != "":
 		return errors.New(obstacle)

@@ -190,6 +190,9 @@ func validateRoster(roster *protocol.Roster, opening *Opening) error {
 				position, member.Hospital, len(opening.Hospitals))
 		}
 	}
+	if count := len(roster.NoiseVariances); count != len(opening.Hospitals) && (count > 0 || roster.ClipScale != 0) {
+		return fmt.Errorf("the roster has %d noise variances, expected %d", count, len(opening.Hospitals))
+	}
 	return roster.CheckLayers(opening.Settings.GetMaskLayerCount())
 }
 

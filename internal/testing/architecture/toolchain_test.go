@@ -29,6 +29,9 @@ var unstableMembers = map[string]string{
 var unstableUses = map[string]bool{
 	// The ledger ID is the hash of the charter's CBOR, not of the file.
 	"internal/membership/genesis.go encoding/json.MarshalIndent": true,
+	// Epsilon is only displayed, or converted by a command before it proposes. The ledger and the audit compare rho.
+	"internal/differential/budget.go math.Log":   true,
+	"internal/differential/budget.go math.Log1p": true,
 }
 
 // listExecutionPackages returns package round and all packages of this module that it depends on.

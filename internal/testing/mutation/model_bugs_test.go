@@ -7,7 +7,7 @@ var modelBugs = []bug{{
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
 	name: "an aggregate above its budget is not scaled", file: "model/aggregate.go",
-	original: "if test.Norm > test.Budget {", replacement: "if false {",
+	original: "if test.Norm > maxNorm {", replacement: "if false {",
 	detectors: []string{"model.TestAggregateIsAppliedScaledOrSkipped"},
 }, {
 	name: "the scale ignores the roster", file: "model/scale.go",

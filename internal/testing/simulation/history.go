@@ -52,6 +52,9 @@ type roundHistory struct {
 	credits       map[*workstation]bool
 	// raised lists the credited workstations that have masked their update with the weight floor.
 	raised []*workstation
+	// clipScale and noiseVariances are as the workstations have read them from the roster.
+	clipScale      uint64
+	noiseVariances map[*workstation]uint64
 	// sum and sampleCount add up the plaintexts of the credited workstations.
 	sum         []int32
 	sampleCount uint64
@@ -185,6 +188,7 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 			result, len(round.credits), round.sampleCount)
 	}
 	round.result = result
+	history.checkBudget(result)
 	world.checkCloseBound()
 	world.checkCredits(round)
 	if result.Outcome == auditlog.OutcomeFailed {

@@ -14,11 +14,14 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	encoding := world.schedule.Settings.GetEncoding(nil, round.roster.WorkstationCount)
 	encoding.IsPacked = round.isPacked()
 	encoding.ScaleLimit = round.roster.ScaleLimit
+	encoding.ClipScale = round.clipScale
 	manifest := &world.genesis.Membership.Manifest
 	var budget uint64
 	for workstation := range round.credits {
 		weight := credited
 		weight.SampleCount = uint64(round.getWeight(workstation))
+		weight.NoiseVariance = round.noiseVariances[workstation]
+		credited.NoiseVariance += weight.NoiseVariance
 		budget += manifest.NewBudgets(encoding).ComputeBudget(weight)
 		credited.SampleCount += weight.SampleCount
 	}

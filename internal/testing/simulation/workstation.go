@@ -200,6 +200,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
 	current.encodeMetrics(actor.world, values, weight)
+	current.recordNoise(actor.history.rounds[current.round-1], weight)
 	current.plaintext = values
 	buffer := make([]int32, current.participation.GetBufferLength())
 	current.update, err = current.participation.Mask(buffer[:copy(buffer, values)])

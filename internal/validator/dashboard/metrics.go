@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/statistics"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -81,6 +82,13 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addOwnHospitalMetrics(collector.own)
 	sink.addGauge("own_privacy_obstacle", "1 if the privacy policy keeps this hospital's workstations out of rounds.",
 		convertBool(collector.Status.PrivacyObstacle != ""))
+	if budget := collector.Status.PrivacyBudget; budget != nil {
+		delta := collector.Membership.Settings.GetDelta()
+		sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise, at the setting delta.",
+			differential.FormatEpsilon(budget.SpentRho, delta))
+		sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.",
+			float64(budget.CountRemainingRounds()))
+	}
 	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.Log.CountMissing()))

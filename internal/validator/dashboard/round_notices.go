@@ -33,7 +33,17 @@ func computeRoundSchedule(members *membership.Membership) time.Duration {
 		membership.ComputeLongestHold(members.Hospitals, settings, settings.GetVectorLength(&members.Manifest))
 }
 
+// lowBudgetRoundCount is the number of remaining rounds from which the privacy budget is a warning, as in alerts.yml.
+const lowBudgetRoundCount = 10
+
 func (notices *noticeList) addCurrentRound(observed *observation) {
+	if budget := observed.Status.PrivacyBudget; budget != nil {
+		severity := severityInfo
+		if budget.CountRemainingRounds() <= lowBudgetRoundCount {
+			severity = severityWarning
+		}
+		notices.addNotice(severity, "Privacy budget", "%s.", budget.Describe(observed.Membership.Settings.GetDelta()))
+	}
 	if obstacle := observed.Status.PrivacyObstacle; obstacle != "" {
 		notices.addNotice(severityCritical, "Privacy policy", "%s.", obstacle)
 		return

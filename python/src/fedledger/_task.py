@@ -2,15 +2,18 @@
 
 import numbers
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, SupportsFloat
+
+import numpy as np
 
 from fedledger._files import replace_synced_file
 from fedledger._format import SAMPLE_COUNT_KEY, Array, StoredTensor, encode_file
 from fedledger._model import Tensors, convert_trained_tensors, copy_to_arrays, copy_to_state_dict, require_unsharded
 from fedledger._network import match_network
+from fedledger._patients import PATIENT_CLIP_NORM_KEY, sum_patient_steps
 from fedledger._views import View, check_views
 
 if TYPE_CHECKING:
@@ -53,6 +56,8 @@ class Task:
     """The metrics that the consortium aggregates."""
     state_directory: Path | None = None
     """A private directory that outlasts rounds and processes."""
+    patient_clip_norm: float | None = None
+    """The ledger's `clip_norm` if it has `privacy_unit=patient`, which needs `send_patient_steps`."""
     _rules: str = field(default="", repr=False)
     _is_sent: bool = field(default=False, repr=False)
     _views: dict[str, View] = field(default_factory=dict, repr=False)
@@ -101,11 +106,7 @@ class Task:
         the update, and all others stay on the workstation.
         Floats are rounded once to the model's dtypes, to F16 and BF16 at random so that small steps add up.
         """
-        if self._is_sent:
-            raise RuntimeError(f"the update of round {self.round_number} has already been sent")
-        if not isinstance(sample_count, numbers.Integral) or sample_count < 1:
-            raise ValueError(f"sample_count is {sample_count!r}, expected a positive integer")
-        metadata = {SAMPLE_COUNT_KEY: str(sample_count)}
+        metadata = self._create_metadata("sample_count", sample_count)
         for name, value in (metrics or {}).items():
             if name in self.metric_names:
                 metadata[_METRIC_KEY_PREFIX + name] = _format_metric(name, value)
@@ -115,6 +116,42 @@ class Task:
         parts = encode_file(self._unused | trained, metadata)
         self._is_sent = True
         return self._send_file(parts)
+
+    def send_patient_steps(
+        self,
+        network: "torch.nn.Module",
+        compute_loss: "Callable[..., torch.Tensor]",
+        batches: "Iterable[Sequence[torch.Tensor]]",
+        *,
+        patient_count: int,
+    ) -> Outcome:
+        """Load the global model into `network`, and hand the sum of the patients' clipped steps to the agent.
+
+        The first dimension of each tensor of a batch is the patient. A row holds all visits of its patient, padded if
+        necessary, and no patient may have a second row. `compute_loss(network, *row)` returns the loss of one patient.
+        `patient_count` is public, so it should be a constant near the number of rows. The agent adds the noise.
+        """
+        metadata = self._create_metadata("patient_count", patient_count)
+        if self.patient_clip_norm is None:
+            raise RuntimeError(
+                "patient_clip_norm is None: the ledger needs privacy=differential and privacy_unit=patient"
+            )
+        metadata[PATIENT_CLIP_NORM_KEY] = repr(self.patient_clip_norm)
+        network.load_state_dict(self.get_state_dict(network))
+        kept_names = set(self.list_kept_names())
+        names = [name for name, tensor in self._model.items() if name not in kept_names and tensor.tied_to is None]
+        sums = sum_patient_steps(network, compute_loss, batches, self.patient_clip_norm, names)
+        arrays = {name: np.zeros(self._model[name].array.shape) for name in names if name not in sums}
+        arrays |= {name: total.cpu().numpy() for name, total in sums.items()}
+        self._is_sent = True
+        return self._send_file(encode_file({name: StoredTensor("F64", arrays[name]) for name in names}, metadata))
+
+    def _create_metadata(self, count_name: str, count: int) -> dict[str, str]:
+        if self._is_sent:
+            raise RuntimeError(f"the update of round {self.round_number} has already been sent")
+        if not isinstance(count, numbers.Integral) or count < 1:
+            raise ValueError(f"{count_name} is {count!r}, expected a positive integer")
+        return {SAMPLE_COUNT_KEY: str(count)}
 
     def _remove_views(self, tensors: Mapping[str, Any]) -> dict[str, Any]:
         for name, tensor in tensors.items():

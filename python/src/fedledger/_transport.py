@@ -106,6 +106,7 @@ def _parse_study_fields(get_field: Callable[[str], str]) -> dict[str, Any]:
         "model_digest": get_field("Model-Digest"),
         "applied_round_count": int(get_field("Applied-Rounds") or 0),
         "metric_names": tuple(filter(None, get_field("Metrics").split(","))),
+        "patient_clip_norm": float(get_field("Patient-Clip-Norm") or 0) or None,
     }
 
 

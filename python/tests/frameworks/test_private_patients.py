@@ -1,4 +1,4 @@
-"""The mechanism and the accounting of examples/private_patients."""
+"""Task.send_patient_steps, through examples/private_patients."""
 
 import importlib
 import json
@@ -15,6 +15,7 @@ import fedledger
 from file_task import create_task
 
 EXAMPLE = Path(__file__).parents[3] / "examples/private_patients"
+CLIP_NORM = 0.5
 
 
 @pytest.fixture
@@ -27,41 +28,66 @@ def example(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Any]:
     del sys.modules["train"], sys.modules["network"]
 
 
-def compute_gradient_sum(example: Any, batch: Any) -> torch.Tensor:
-    """Return the sum of the clipped gradients and the noise of one step."""
+def send_steps(network: torch.nn.Module, compute_loss: Any, batches: Any, clip_norm: float = CLIP_NORM) -> torch.Tensor:
+    task = create_task(Path("model"), Path("update"), patient_clip_norm=clip_norm)
+    task.send_patient_steps(network, compute_loss, batches, patient_count=10)
+    sums = fedledger.load_state_dict("update")
+    assert all(total.dtype == torch.float64 for total in sums.values())
+    return torch.cat([sums[name].ravel() for name in network.state_dict()])
+
+
+def test_sum_equals_a_loop_over_the_patients(example: Any) -> None:
+    patients = example.generate_patients(9, seed=0)
     network = example.create_network()
-    initial = torch.nn.utils.parameters_to_vector(network.parameters())
-    example.run_private_epoch(network, [batch])
-    step = initial - torch.nn.utils.parameters_to_vector(network.parameters())
-    return step.detach() * float(example.SAMPLE_RATE * example.DECLARED_PATIENT_COUNT / 0.5)
+    clip_norm = 2.0
+    actual = send_steps(network, example.compute_loss, [patients[:4], patients[4:]], clip_norm)
+    gradients = [
+        torch.nn.utils.parameters_to_vector(
+            torch.autograd.grad(example.compute_loss(network, *patient), list(network.parameters()))
+        )
+        for patient in patients
+    ]
+    norms = [gradient.norm().item() for gradient in gradients]
+    assert min(norms) < clip_norm < max(norms)
+    expected = -sum(gradient * min(1, clip_norm / norm) for gradient, norm in zip(gradients, norms, strict=True))
+    torch.testing.assert_close(actual.float(), expected)
 
 
-def test_all_visits_of_a_patient_are_clipped_together(example: Any, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(example, "NOISE_MULTIPLIER", 0.0)
-    # The label 100 makes the gradient of each of the eight visits exceed the limit.
-    patient = (torch.ones(1, 8, 16), torch.full((1, 8), 100.0), torch.ones(1, 8))
-    actual = torch.linalg.vector_norm(compute_gradient_sum(example, patient))
-    assert actual == pytest.approx(example.MAX_GRADIENT_NORM, rel=0.01)
+@pytest.mark.parametrize(("label", "expected"), [(100, CLIP_NORM), (1e30, CLIP_NORM), (torch.nan, 0), (torch.inf, 0)])
+def test_all_visits_of_one_patient_move_the_sum_by_at_most_the_clip_norm(
+    example: Any, label: float, expected: float
+) -> None:
+    others = example.generate_patients(5, seed=0).tensors
+    outlier = (torch.ones(1, 8, 16), torch.full((1, 8), float(label)), torch.ones(1, 8))
+    together = [torch.cat(pair) for pair in zip(others, outlier, strict=True)]
+    first, second = (send_steps(example.create_network(), example.compute_loss, [rows]) for rows in (others, together))
+    assert (second - first).norm().item() == pytest.approx(expected, abs=1e-6)
 
 
-def test_noise_has_the_accounted_deviation_and_ignores_earlier_seeds(example: Any) -> None:
-    padding = (torch.zeros(1, 8, 16), torch.zeros(1, 8), torch.zeros(1, 8))
-    draws = []
-    for _ in range(20):
-        torch.manual_seed(42)
-        draws.append(compute_gradient_sum(example, padding))
-    deviation = torch.stack(draws).var(dim=0).mean().sqrt()
-    assert deviation == pytest.approx(example.NOISE_MULTIPLIER * example.MAX_GRADIENT_NORM, rel=0.07)
+@pytest.mark.usefixtures("example")
+def test_parameter_with_two_tensors_of_the_model_counts_twice() -> None:
+    network = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
+    fedledger.save_model(network.state_dict(), "model")
+    network[1].weight = network[0].weight
+    network[1].get_parameter("bias").requires_grad = False
+    total = send_steps(network, lambda run, row: 100 * run(row).sum(), [(torch.ones(1, 2),)])
+    assert total.norm().item() == pytest.approx(CLIP_NORM)
+    assert not total[-2:].any()
 
 
-def test_example_learns_and_stops_at_its_budget(example: Any) -> None:
-    flags = ["--model=model", "--output=trained", "--rounds=2", "--directory=consortium"]
+def test_steps_need_the_patient_unit(example: Any) -> None:
+    with pytest.raises(RuntimeError, match="privacy_unit=patient"):
+        example.train_round(create_task(Path("model"), Path("update")), example.generate_patients(1, seed=0))
+
+
+@pytest.mark.usefixtures("example")
+def test_example_learns_and_spends_its_budget() -> None:
+    settings = "privacy=differential,privacy_unit=patient,clip_norm=1,epsilon=1,rounds=3,server_optimizer=fedavgm"
+    flags = ["--model=model", "--output=trained", "--rounds=3", "--directory=consortium"]
+    flags.append(f"--set={settings},server_learning_rate=3")
     subprocess.run(["fedledger", "demo", *flags, "--", sys.executable, EXAMPLE / "train.py"], check=True)
     evaluation = json.loads(subprocess.check_output([sys.executable, EXAMPLE / "evaluate.py", "trained"]))
     print(evaluation)
     assert evaluation["accuracy"] > 0.93
-    task = create_task(Path("model"), Path("update"), state_directory=Path("consortium/workstations/0/trainer"))
-    with pytest.raises(RuntimeError, match="above --max-epsilon 1"):
-        example.train_round(task, example.generate_patients(100, seed=0), max_epsilon=1)
-    assert json.loads(task.load_state(example.HISTORY_NAME) or "") == [[2.0, 1 / 16, 32]]
-    assert not Path("update").exists()
+    status = subprocess.check_output(["fedledger", "workstation", "status", "--directory=consortium/workstations/0"])
+    assert b"epsilon 1 of 1 is spent for each patient" in status

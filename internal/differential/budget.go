@@ -1,0 +1,89 @@
+package differential
+
+import (
+	"fmt"
+	"math"
+	"sort"
+)
+
+// Unit names whose contribution the noise hides.
+type Unit string
+
+// Values of Unit.
+const (
+	Patient     Unit = "patient"
+	Workstation Unit = "workstation"
+)
+
+// Validate accepts Patient and Workstation.
+func (unit Unit) Validate() error {
+	if unit != Patient && unit != Workstation {
+		return fmt.Errorf("privacy_unit is %q, expected %s or %s", string(unit), Patient, Workstation)
+	}
+	return nil
+}
+
+// Limits on the budget.
+const (
+	// MaxRho is an epsilon above 1,000, which protects nobody.
+	MaxRho = 1000 * One
+	// Below MinDelta, the sampler's own error would matter.
+	MinDelta     = 1e-15
+	DefaultDelta = 1e-5
+	MaxDelta     = 1e-2
+)
+
+// Budget is the state of an accountant, with the terms of its next round.
+type Budget struct {
+	Unit     Unit    `json:"privacy_unit"`
+	RoundRho Decimal `json:"round_rho"`
+	MaxRho   Decimal `json:"max_rho"`
+	SpentRho Decimal `json:"spent_rho"`
+}
+
+// CountRemainingRounds returns the number of further releases that fit MaxRho.
+func (budget Budget) CountRemainingRounds() uint64 {
+	if budget.RoundRho == 0 || budget.SpentRho > budget.MaxRho {
+		return 0
+	}
+	return uint64((budget.MaxRho - budget.SpentRho) / budget.RoundRho)
+}
+
+// Describe states the spent and the remaining budget as epsilon at delta.
+func (budget Budget) Describe(delta float64) string {
+	return fmt.Sprintf("epsilon %g of %g is spent for each %s, at delta %g; %d rounds remain",
+		FormatEpsilon(budget.SpentRho, delta), FormatEpsilon(budget.MaxRho, delta), budget.Unit, delta,
+		budget.CountRemainingRounds())
+}
+
+// FormatEpsilon is ComputeEpsilon, rounded up to 3 decimal places.
+func FormatEpsilon(rho Decimal, delta float64) float64 {
+	return math.Ceil(1000*ComputeEpsilon(rho, delta)) / 1000
+}
+
+// ComputeEpsilon converts rho-zCDP to (epsilon, delta)-DP, for a delta from MinDelta to MaxDelta. It minimizes
+// αρ + ln(1 − 1/α) − ln(αδ)/(α − 1) over α > 1 (Canonne, Kamath and Steinke, arXiv 2004.00010). Each α gives a valid
+// bound, so an inexact search can only overstate epsilon.
+func ComputeEpsilon(rho Decimal, delta float64) float64 {
+	if rho == 0 {
+		return 0
+	}
+	// The derivative has the sign of ρ(α − 1)² + ln(αδ), which increases with α.
+	low, order := 1.0, 1/delta
+	for range 100 {
+		middle := float64((low + order) / 2)
+		if float64(rho.GetValue()*(middle-1)*(middle-1))+math.Log(middle*delta) < 0 {
+			low = middle
+		} else {
+			order = middle
+		}
+	}
+	return max(0, float64(order*rho.GetValue())+math.Log1p(-1/order)-math.Log(order*delta)/(order-1))
+}
+
+// FindRho returns the largest rho, up to MaxRho, whose ComputeEpsilon is at most epsilon.
+func FindRho(epsilon, delta float64) Decimal {
+	return Decimal(sort.Search(int(MaxRho), func(rho int) bool {
+		return !(ComputeEpsilon(Decimal(rho+1), delta) <= epsilon)
+	}))
+}

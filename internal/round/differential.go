@@ -1,0 +1,89 @@
+package round
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// lowCoverageRoundCount rounds follow an abort for lack of noise with so much noise that f hospitals cannot repeat it.
+const lowCoverageRoundCount = 16
+
+var errTooLittleNoise = errors.New("the sum would have too little noise")
+
+// assignNoise is assignBudgets under differential privacy. Each hospital adds the same variance, whatever its size.
+func (roster *Roster) assignNoise(context *Context) error {
+	countHospitals := func(counts []int) int {
+		return len(slices.DeleteFunc(slices.Clone(counts), func(count int) bool { return count == 0 }))
+	}
+	faultLimit := identity.GetFaultLimit(roster.ValidatorCount)
+	honestCount := countHospitals(roster.hospitalCounts) - faultLimit
+	if context.Domain.Round <= context.StudyState.LastLowCoverageRound {
+		honestCount = min(honestCount, countHospitals(context.Directory.GetEligibleCounts())-2*faultLimit)
+	}
+	calibration := context.Study.NewCalibration(honestCount)
+	weightsByHospital := roster.listWeightsByHospital()
+	for _, weights := range weightsByHospital {
+		slices.Sort(weights)
+	}
+	clipScale, err := calibration.FindClipScale(weightsByHospital, membership.GetNoiseLimits(roster.HasTwoLayers()))
+	if err != nil {
+		return err
+	}
+	roster.ClipScale = clipScale
+	roster.NoiseCoverage = calibration.Coverage
+	for _, memberCount := range roster.hospitalCounts {
+		variance := calibration.ComputeVariance(clipScale, max(1, memberCount))
+		roster.NoiseVariances = append(roster.NoiseVariances, variance)
+	}
+	encoding := context.Study.Settings.GetEncoding(nil, len(roster.Members))
+	encoding.ClipScale = clipScale
+	roster.budgets = context.Study.Manifest.NewBudgets(encoding)
+	return nil
+}
+
+// checkCoverage requires that the survivors outside any f hospitals have added the noise that round_rho needs.
+func (roster *Roster) checkCoverage(isSurvivor []bool, action string) error {
+	faultLimit := identity.GetFaultLimit(roster.ValidatorCount)
+	survivorCounts := roster.countByHospital(func(position int) bool { return isSurvivor[position] })
+	coverage := differential.ComputeCoverage(survivorCounts, roster.hospitalCounts, faultLimit)
+	if coverage < roster.NoiseCoverage {
+		return fmt.Errorf("%w: the workstations that %s add that of %v hospitals outside the %d with the most, "+
+			"expected at least %v", errTooLittleNoise, action, coverage, faultLimit, roster.NoiseCoverage)
+	}
+	return nil
+}
+
+// mayHaveReleased reports whether anybody may know the aggregate of the round that ends with result.
+func mayHaveReleased(result *auditlog.RoundResult) bool {
+	return result.Outcome != auditlog.OutcomeAborted || result.AbortReason == errClosureLost.Error()
+}
+
+// GetBudget returns the accountant's state, or nil without differential privacy. The close of the uploads charges the
+// round, whatever becomes of it.
+func (state *State) GetBudget() *differential.Budget {
+	spentRho := state.StudyState.SpentRho
+	if state.Phase == protocol.PhaseRecovery || state.Result != nil && mayHaveReleased(state.Result) {
+		spentRho += state.Study.Settings.RoundRho
+	}
+	return state.Study.Settings.GetBudget(spentRho)
+}
+
+// carryBudget gives next, which has its membership, the accountant's state. No model or policy resets it.
+func (state *State) carryBudget(next *Snapshot) {
+	next.SpentRho = state.StudyState.SpentRho
+	if budget := state.GetBudget(); budget != nil {
+		next.SpentRho = budget.SpentRho
+	}
+	next.Membership.IsBudgetExhausted = next.Membership.Settings.IsBudgetExhaustedAt(next.SpentRho)
+	next.LastLowCoverageRound = state.StudyState.LastLowCoverageRound
+	if state.hasTooLittleNoise {
+		next.LastLowCoverageRound = state.Domain.Round + lowCoverageRoundCount
+	}
+}

@@ -1,0 +1,111 @@
+package workstation
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+const testRoundRho = differential.One / 100
+
+// setBudget allows 3 rounds.
+func setBudget(opening *submission.Opening, spentRoundCount differential.Decimal) *submission.Opening {
+	opening.Settings.Privacy = membership.PrivacyDifferential
+	opening.Settings.PrivacyUnit = differential.Workstation
+	opening.Settings.ClipNorm = 1
+	opening.Settings.RoundRho = testRoundRho
+	opening.Settings.MaxRho = 3 * testRoundRho
+	opening.SpentRho = spentRoundCount * testRoundRho
+	return opening
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected %q", err, expected)
+	}
+}
+
+func TestNoRestartOrRestoredLedgerRefundsTheBudget(t *testing.T) {
+	var config Accounting
+	config.Save = func(state []byte) error {
+		config.State = state
+		return nil
+	}
+	// Each process sees a ledger that has spent nothing, as after aborts or a restore.
+	chargeAfterRestart := func(spentRoundCount differential.Decimal) error {
+		return requireValue(newAccountant(config)).chargeRound(setBudget(&submission.Opening{}, spentRoundCount))
+	}
+	if err := errors.Join(chargeAfterRestart(0), chargeAfterRestart(0), chargeAfterRestart(0)); err != nil {
+		t.Fatal(err)
+	}
+	requireErrorText(t, chargeAfterRestart(0), "0 rounds remain")
+
+	config.State = nil // The disk is lost, and the ledger has the charges.
+	if err := chargeAfterRestart(2); err != nil {
+		t.Fatal(err)
+	}
+	requireErrorText(t, chargeAfterRestart(0), "0 rounds remain")
+
+	for _, state := range [][]byte{{}, []byte("{}"), bytes.Replace(config.State, []byte("0.03"), []byte("0.01"), 1)} {
+		_, err := newAccountant(Accounting{State: state})
+		requireErrorText(t, err, "damaged")
+	}
+}
+
+func TestLocalLimitsKeepTheWorkstationOut(t *testing.T) {
+	save := func([]byte) error { return nil }
+	opening := setBudget(&submission.Opening{}, 1)
+	for expected, config := range map[string]Accounting{
+		"needs Config.Accounting.Save": {},
+		"is for each patient":          {Save: save, Unit: "patient"},
+		"epsilon 0.546 of 0.7":         {Save: save, MaxEpsilon: 0.7},
+	} {
+		requireErrorText(t, requireValue(newAccountant(config)).checkRound(opening), expected)
+	}
+	opening.Settings.Privacy = membership.PrivacyExact
+	requireErrorText(t, requireValue(newAccountant(Accounting{MaxEpsilon: 1})).checkRound(opening), "sets max_epsilon")
+}
+
+func TestNoUpdateLeavesWithoutNoiseAndASavedCharge(t *testing.T) {
+	for _, saveErr := range []error{nil, errors.New("the disk is full")} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newCluster(t, 4, 1)
+			saveCount := 0
+			client := cluster.newClient(0, Config{Accounting: Accounting{Save: func([]byte) error {
+				saveCount++
+				return saveErr
+			}}})
+			round := requireValue(client.WaitForRound(t.Context(), 1))
+			setBudget(round.opening, 0)
+			if err := round.CheckIn(t.Context(), 1); err != nil {
+				t.Fatal(err)
+			}
+			cluster.SealRoster(func(roster *protocol.Roster) {
+				roster.ClipScale = 1 << differential.ScaleBits
+				roster.NoiseVariances = slices.Repeat([]uint64{differential.MinVariance}, 4)
+			})
+			requireValue(round.WaitForRoster(t.Context()))
+			requireValue(round.GetModel(t.Context()))
+			_, err := round.MaskEncoded(func([]int32) {})
+			requireErrorText(t, err, "adds no noise")
+			update, err := round.Mask(trainModel(cluster.Model, 8))
+			if saveCount != 1 || round.GetPrivacyBudget().RemainingRoundCount != 2 {
+				t.Errorf("%d saves leave the budget %+v, expected 1 and 2 rounds", saveCount, round.GetPrivacyBudget())
+			}
+			if saveErr != nil {
+				requireErrorText(t, err, saveErr.Error())
+			} else if err != nil || update.masked.IsClipped || len(update.normLevels) > 0 {
+				t.Errorf("Mask has err=%v, expected an update that states neither its clipping nor its norm", err)
+			}
+		})
+	}
+}
