@@ -46,6 +46,11 @@ One round of 31 validators, 1,240 workstations and 50,000 parameters, without dr
 | Groups and batches are sealed at intervals, so a longer round has more | 118 groups against 34 | Longer intervals while the machine is saturated: 78 groups and 75 core-seconds |
 | Busy heartbeats, every second to all peers | A quarter of the messages | Every 2 s until shortly before the upload deadline. Not measured alone. In check-in it delayed a light gateway's recovery from lost events, so it stays there |
 
+600 hospitals on one machine did not become ready within 3 minutes. A validator sends a light gateway heartbeats only once it hears it, so a gateway whose
+other handshakes were queued closed its idle reverse connection after 5 s, and dialed again. Each silent dial also started a second one to measure the round trip.
+On a saturated machine, the dial now waits 30 s and the idle connection 60 s. With 16 validators and 160 members on two cores, idle closes fell from 7,087 to none,
+round-trip probes from 2,594 to under 200, and the time to readiness from 65 s to 47 and 61 s. The 600 hospitals were not run again for this entry.
+
 View changes, rebuilt batches and garbage collection were no cause: the same runs had no change of leader beyond the start, and at most ten collections.
 
 Rejected on paper: a leader that delays its blocks. The followers would need a longer timeout, which a faulty leader could then use.

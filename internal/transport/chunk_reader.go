@@ -28,7 +28,12 @@ func (receiver *receiver) getIdleTimeout() time.Duration {
 	if !receiver.connection.isReverse {
 		return 0
 	}
-	return receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
+	timeout := receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
+	if receiver.mesh.isStarved() {
+		// A validator sends no heartbeat until the other direction has connected, which another handshake would delay.
+		return max(timeout, 2*handshakeTimeout)
+	}
+	return timeout
 }
 
 func (receiver *receiver) readAnnouncement() (announcement, error) {

@@ -97,11 +97,11 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 
 func (link *link) dialPath(ctx context.Context, path string) (io.ReadWriteCloser, *bufferedSocket, error) {
 	timeout := link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout) + 2*link.peer.roundTrip.get()
-	if link.isStarved() {
-		ctx = WithSilenceTimeout(ctx, roundTripProbeTimeout)
+	if link.mesh.isStarved() {
+		ctx = WithSilenceTimeout(ctx, handshakeTimeout)
 	}
 	connection, socket, err := link.dialWithTimeout(ctx, path, timeout)
-	if errors.Is(err, ErrSilent) {
+	if errors.Is(err, ErrSilent) && !link.mesh.isStarved() {
 		link.startRoundTripProbe()
 	}
 	return connection, socket, err
@@ -155,14 +155,12 @@ func (link *link) waitUntilDialIsDue(ctx context.Context) bool {
 	return false
 }
 
-func (link *link) isStarved() bool {
-	return link.mesh.config.IsStarved != nil && link.mesh.config.IsStarved()
-}
+func (mesh *Mesh) isStarved() bool { return mesh.config.IsStarved != nil && mesh.config.IsStarved() }
 
 // awaitDelayedHeartbeat reports whether the silent connection of a starved process has recovered by itself. Replacing
 // each one would cost the process as much as a round.
 func (link *link) awaitDelayedHeartbeat(ctx context.Context) (isHealthy bool) {
-	if link.sender == nil || !link.isStarved() {
+	if link.sender == nil || !link.mesh.isStarved() {
 		return false
 	}
 	select {

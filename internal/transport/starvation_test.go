@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -74,6 +75,25 @@ func TestStarvedProcessKeepsAConnectionWithALateAcknowledgement(t *testing.T) {
 			second.receiveMessage(t)
 			if dialCount := link.acceptCount.Load() - acceptCount; dialCount == 0 != isStarved {
 				t.Errorf("isStarved=%t: %d dials, expected one only without starvation", isStarved, dialCount)
+			}
+		})
+	}
+}
+
+func TestStarvedLightGatewayKeepsAnIdleReverseConnection(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway, validator := startTestValidator(t, 1, nil), startTestValidator(t, 2, nil)
+			gateway.config.IsDialOnly = true
+			gateway.isStarved.Store(isStarved)
+			validator.setPeerAddresses(map[identity.PublicKey]string{gateway.key: ""})
+			link := startRelay(t, validator.address, 0)
+			gateway.setPeerAddresses(map[identity.PublicKey]string{validator.key: link.address})
+			time.Sleep(handshakeTimeout)
+			const neededCount = int64(wire.LaneCount) + 1
+			if dialCount := link.acceptCount.Load(); dialCount == neededCount != isStarved {
+				t.Errorf("isStarved=%t: %d dials, expected more than %d only without starvation",
+					isStarved, dialCount, neededCount)
 			}
 		})
 	}

@@ -170,7 +170,7 @@ func runNode(
 	starvation := &starvationMonitor{}
 	meshConfig := transport.MeshConfig{
 		Key: nodeConfig.Key, Logger: logger, TimeoutFactor: settings.TimeoutFactor, Limits: newLinkLimits(settings),
-		IsStarved:    starvation.isStarved,
+		IsStarved:    starvation.isSaturated, // The peers may be starved on the same machine.
 		IsDialOnly:   options.IsLightGateway,
 		NewSpoolFile: func() transport.SpoolFile { return messageSpool.NewFile(custody.MinFreeDiskBytes) },
 	}

@@ -54,14 +54,18 @@ func computeSlowdown(added SchedulerTimes, elapsed time.Duration, threadCount in
 // starvationMonitor slows the run clock, and tells the transport of a severe overload.
 type starvationMonitor struct {
 	clock host.RunClock
-	// severeAt is the time of the last slowdown of at least severeSlowdown, or nil.
-	severeAt atomic.Pointer[time.Time]
+	// severeAt is the time of the last slowdown of at least severeSlowdown, or nil. saturatedAt also counts the samples
+	// of a saturated machine.
+	severeAt, saturatedAt atomic.Pointer[time.Time]
 }
 
-// isStarved is safe for concurrent use.
-func (monitor *starvationMonitor) isStarved() bool {
-	severeAt := monitor.severeAt.Load()
-	return severeAt != nil && time.Since(*severeAt) < severeHoldTime
+// isStarved and isSaturated are safe for concurrent use.
+func (monitor *starvationMonitor) isStarved() bool { return isRecent(monitor.severeAt.Load()) }
+
+func (monitor *starvationMonitor) isSaturated() bool { return isRecent(monitor.saturatedAt.Load()) }
+
+func isRecent(sampledAt *time.Time) bool {
+	return sampledAt != nil && time.Since(*sampledAt) < severeHoldTime
 }
 
 // sampleTimes measures the slowdown with readTimes until loop stops.
@@ -81,6 +85,9 @@ func (monitor *starvationMonitor) sampleTimes(loop *eventLoop, readTimes func() 
 			monitor.severeAt.Store(&now)
 		}
 		isSaturated := added.Waiting > max(saturatedWaitFactor*added.Running, now.Sub(previousAt)/2)
+		if isSaturated || slowdown >= severeSlowdown {
+			monitor.saturatedAt.Store(&now)
+		}
 		loop.post(classUrgent, func() {
 			monitor.clock.SetSlowdown(time.Now(), slowdown)
 			monitor.clock.SetMachineSaturated(isSaturated)
