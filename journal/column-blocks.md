@@ -52,6 +52,18 @@ the close bound. It now overlaps the quota.
 Spare shards that waited behind others had looked overdue. A connection carries one message at a time, so the shards of each repair then blocked 16 of the 18 sources of stripes.
 What remains is the link: the result needs the votes of three validators on 300 Mbit/s, and 153 MB take them 4.5 s.
 
+A [trial](trial-of-relays-and-column-blocks.md) found that a validator on 5 Mbit/s served no result while rounds followed at once. A source has one request outstanding, so between two stripes the next round's shard took its connection for 14 s.
+With 7 validators, 1 million parameters and five rounds, as real processes at a load average of 400 to 700:
+
+| Change, each with those above | Rounds served before the next ended, in each run | Last round, seconds after the result |
+|---|---|---|
+| None | 0 of 4 | 17 |
+| With a slow validator, one stripe for each fast one | 1 | 16 |
+| Its stripes overtake spare shards | 3, 1 | 9, 17 |
+| After the result any unmasker is a source, so no request waits for a busy announcer | 4, 4, 4 | 3.0 in each |
+
+A validator that misses a round still downloads pieces, which wait in the same way.
+
 **Not built:** declining the spare shards before the result. Liars that announce their sums to one validator alone could then force it to repair every head.
 
 ## Shards on the disk

@@ -50,7 +50,7 @@ The simulator's `--relays` had no effect beside `--packed`, and now has.
 ## Open
 
 - **A validator whose downlink cannot carry a round's shards serves no result while rounds follow at once.** On 5 Mbit/s it needs 21 s for the shards of a round of 10 s. It served none of rounds 1 to 3
-  before the last round had ended, and round 5 after 15 and 16 s. The code before relays and column blocks did the same, with 24 s. The probable cause is that a stripe waits on its connection behind a shard of the next round.
+  before the last round had ended, and round 5 after 15 and 16 s. The code before relays and column blocks did the same, with 24 s. A stripe waited on its connection behind a shard of the next round; that is [now fixed](column-blocks.md#validators-on-slow-links).
   The runner's `round_s` omits such a validator in the rounds for which it records no time.
 - **Two withholding validators make a slow one necessary for k+f digests.** It postpones its repairs, and the sums are decoded 12 s after the close, within the bound. Rounds took 30 to 57 s, against 22 to 28 s before.
   Part of that is the adversary, which now withholds its digests too. The last credit also came 5 to 10 s later, after an attempt through the relays.

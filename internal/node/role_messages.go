@@ -85,7 +85,7 @@ func (manager *roleManager) routeValidatorMessage(
 		request := wire.GetHeader[protocol.StripeReference](message)
 		// Below the next round's shards, a late stripe would block its connection until they have all been sent.
 		manager.endedStripes.HandleRequest(key, request, wire.PriorityQuorum)
-		roles.aggregator.StripeServer.HandleRequest(key, request, wire.PriorityRound)
+		roles.aggregator.StripeServer.HandleRequest(key, request, roles.aggregator.GetStripePriority(from))
 	case wire.KindStripeDigest, wire.KindStripe:
 		reference := wire.GetHeader[protocol.StripeReference](message)
 		if target, _ := manager.findAggregator(key, reference.Round); target != nil {

@@ -171,7 +171,8 @@ type ShardReference struct {
 // stripes. With the most validators, a stripe is still smaller than a shard.
 const MaxStripeCount = 64
 
-// CountStripes returns into how many ranges of columns the validators divide a sum of vectorLength elements.
+// CountStripes returns into how many ranges of columns the validators divide a sum of vectorLength elements, if
+// none has a slow link.
 func CountStripes(vectorLength int) int {
 	const minStripeLength = 4096
 	return min(MaxStripeCount, (vectorLength+minStripeLength-1)/minStripeLength)

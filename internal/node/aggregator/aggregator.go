@@ -116,7 +116,7 @@ func New(config Config) *Aggregator {
 		Config:        config,
 		pendingShares: make([][]byte, validatorCount),
 		shardLength:   config.State.Layout.GetShardLength(),
-		stripes:       newStripes(config.State.Layout),
+		stripes:       newStripes(config.State.Layout, countStripes(config.State)),
 		isFalseSource: map[identity.PublicKey]bool{},
 		announcements: make([]protocol.ShardSumDigest, validatorCount),
 		getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {

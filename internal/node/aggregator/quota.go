@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/dispersal"
 )
 
@@ -35,24 +36,42 @@ func newQuotaTable(unmaskers []int, layout dispersal.Layout, stripeCount int) qu
 // getMaxQuotaEnd bounds the position at which the quota of any table ends.
 func getMaxQuotaEnd(stripeCount int) int { return stripeCount + 2*stripeCount/3 }
 
-// listUnmaskers returns all validators if a quota would otherwise exceed two thirds of the stripes.
-func (aggregator *Aggregator) listUnmaskers() (unmaskers []int) {
-	committee, hospitals := aggregator.State.Committee, aggregator.State.Membership.Hospitals
+// listFastValidators returns the indexes of the validators without a slow link, which are at least a quorum.
+func listFastValidators(state *round.State) (indexes []int) {
 	var rates []int64
-	var all []int
-	for index := range committee.Keys {
-		rates = append(rates, hospitals[index].GetLinkBytesPerSecond())
-		all = append(all, index)
+	for index := range state.Committee.Keys {
+		rates = append(rates, state.Membership.Hospitals[index].GetLinkBytesPerSecond())
 	}
-	quorumRate := slices.Sorted(slices.Values(rates))[len(rates)-committee.GetQuorum()]
-	now := aggregator.GetWallTime()
-	for index, key := range committee.Keys {
-		if aggregator.Peers.IsConnectedAt(key, now) && slowLinkRatio*rates[index] >= quorumRate {
-			unmaskers = append(unmaskers, index)
+	quorumRate := slices.Sorted(slices.Values(rates))[len(rates)-state.Committee.GetQuorum()]
+	for index, rate := range rates {
+		if slowLinkRatio*rate >= quorumRate {
+			indexes = append(indexes, index)
 		}
 	}
+	return indexes
+}
+
+// countStripes lets a validator on a slow link request all stripes at once, one from each source. A later request would
+// wait on its connection behind a shard of the next round.
+func countStripes(state *round.State) int {
+	stripeCount := protocol.CountStripes(state.Layout.ParameterCount)
+	if fastCount := len(listFastValidators(state)); fastCount < len(state.Committee.Keys) {
+		return min(stripeCount, fastCount)
+	}
+	return stripeCount
+}
+
+// listUnmaskers returns all validators if a quota would otherwise exceed two thirds of the stripes.
+func (aggregator *Aggregator) listUnmaskers() []int {
+	committee, now := aggregator.State.Committee, aggregator.GetWallTime()
+	unmaskers := slices.DeleteFunc(listFastValidators(aggregator.State), func(index int) bool {
+		return !aggregator.Peers.IsConnectedAt(committee.Keys[index], now)
+	})
 	if 2*len(unmaskers) < 3*committee.GetThreshold() {
-		return all
+		unmaskers = nil
+		for index := range committee.Keys {
+			unmaskers = append(unmaskers, index)
+		}
 	}
 	return unmaskers
 }

@@ -3,10 +3,12 @@ package aggregator_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model/rice"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -64,9 +66,8 @@ func TestValidatorsThatDisagreeOnTheUnmaskersRequestTheirColumns(t *testing.T) {
 	}
 }
 
-// The slow validator lacks a shard too. Without the votes of two others, the result needs its vote.
-func TestValidatorOnASlowLinkExchangesOnlyStripes(t *testing.T) {
-	const slow = 2
+// startRoundWithSlowLink returns a cluster in round 2, in which validator 2 has a slow link.
+func startRoundWithSlowLink(t *testing.T) *nodetest.Cluster {
 	cluster := nodetest.NewClusterOfSize(t, 7, 1, stripedParameterCount)
 	cluster.ApproveChange(governance.Change{
 		Kind: governance.SetLinkRate, Name: "hospital-2", LinkMbitPerSecond: membership.DefaultLinkMbitPerSecond / 4,
@@ -74,6 +75,57 @@ func TestValidatorOnASlowLinkExchangesOnlyStripes(t *testing.T) {
 	cluster.WaitForAll("round 2", func(validator *nodetest.Validator) bool {
 		return validator.Node.GetStatus().Round == 2
 	})
+	return cluster
+}
+
+// The stripes arrive only after the result, by when each needs a request, since later ones wait behind shards. The
+// faulty validator meanwhile sends zeros for every stripe, also for those that it has not announced.
+func TestValidatorOnASlowLinkRequestsAllStripesAtOnce(t *testing.T) {
+	const slow, faulty, stripeCount, delay = 2, 6, 6, 500 * time.Millisecond
+	cluster := startRoundWithSlowLink(t)
+	isRequested := map[int]bool{}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		switch message := envelope.Message; {
+		case message.Kind == wire.KindStripeRequest && envelope.From == slow:
+			isRequested[nodetest.Decode[protocol.StripeReference](message.Header).Index] = true
+		case message.Kind == wire.KindStripeDigest && envelope.To == slow:
+			// Stripe 0 comes last, and its announcers 0, 5 and 6 are first for other stripes, so all are busy by then.
+			index := nodetest.Decode[protocol.StripeReference](message.Header).Index
+			firstSource, isForced := map[int]int{1: 0, 4: 5, 5: 6}[index]
+			if !isForced || envelope.From != firstSource {
+				envelope.Delay += 2 * nodetest.Latency
+			}
+		case message.Kind == wire.KindStripe && envelope.To == slow:
+			envelope.Delay = delay
+			if message.GetPriority() < wire.PrioritySpare {
+				t.Errorf("a stripe has priority %d, expected at least that of spare shards", message.GetPriority())
+			}
+		case message.Kind == wire.KindArtifactRequest:
+			t.Errorf("validator %d requests an artifact", envelope.From)
+		}
+	}
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	cluster.Upload(cluster.Workstations...)
+	getStatus := cluster.Validators[slow].Node.GetStatus
+	cluster.WaitUntil("round 3", func() bool { return getStatus().Round == 3 })
+	cluster.RunFor(nodetest.Latency)
+	if len(isRequested) != stripeCount {
+		t.Errorf("%d stripes are requested, expected %d", len(isRequested), stripeCount)
+	}
+	for index := range stripeCount {
+		message := wire.NewMessage(wire.KindStripe, protocol.StripeReference{Round: 2, Index: index})
+		cluster.Inject(faulty, slow, message.WithBody(rice.Encode(make([]int32, 3*1421))))
+	}
+	cluster.WaitUntil("the slow validator serves the model", func() bool {
+		return !getStatus().Rounds[1].ServedAt.IsZero()
+	})
+}
+
+// The slow validator lacks a shard too. Without the votes of two others, the result needs its vote.
+func TestValidatorOnASlowLinkExchangesOnlyStripes(t *testing.T) {
+	const slow = 2
+	cluster := startRoundWithSlowLink(t)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		kind := envelope.Message.Kind
 		isWithheld := kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == slow

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -42,9 +43,18 @@ func (server *StripeServer) HandleRequest(
 	}
 }
 
-// fetchedStripe is the answer of source. content is nil until it has matched the digest that source announced.
+// GetStripePriority returns that of the stripes for requester during the round. They yield to sums, except on the
+// connection to a validator with a slow link, where they must overtake the spare shards.
+func (aggregator *Aggregator) GetStripePriority(requester identity.ValidatorIndex) wire.Priority {
+	if aggregator.quotas.isUnmasker(int(requester)) {
+		return wire.PriorityRound
+	}
+	return wire.PriorityQuorum
+}
+
+// fetchedStripe is the answer of a source. content is nil until it has the digest that is expected from that source.
 type fetchedStripe struct {
-	source  identity.PublicKey
+	digest  wire.Digest
 	content []byte
 }
 
@@ -75,14 +85,25 @@ func (aggregator *Aggregator) fetchStripes(own, others []*stripe) {
 func (aggregator *Aggregator) listStripeSources(part *stripe) []identity.PublicKey {
 	firstIndex := int(aggregator.Self) % len(part.sources)
 	sources := slices.Concat(part.sources[firstIndex:], part.sources[:firstIndex])
+	// A quorum knows all stripes by the end of the round, so no request needs to wait for a busy announcer.
+	if aggregator.hasEnded() && aggregator.countMissingAnnouncements(part) == 0 {
+		for _, index := range aggregator.sumSources {
+			key := aggregator.State.Committee.Keys[index]
+			if aggregator.quotas.isUnmasker(index) && !slices.Contains(part.sources, key) {
+				sources = append(sources, key)
+			}
+		}
+	}
 	return slices.DeleteFunc(sources, func(source identity.PublicKey) bool {
 		return aggregator.isUnusableSource(part, source)
 	})
 }
 
 func (aggregator *Aggregator) isUnusableSource(part *stripe, source identity.PublicKey) bool {
-	isRefuted := aggregator.countMissingAnnouncements(part) == 0 && part.announcements[source] != part.digest
-	return isRefuted || aggregator.isFalseSource[source]
+	announced, hasAnnounced := part.announcements[source]
+	isProven := aggregator.countMissingAnnouncements(part) == 0
+	isRefuted := hasAnnounced && isProven && announced != part.digest
+	return isRefuted || !hasAnnounced && !isProven || aggregator.isFalseSource[source]
 }
 
 // isFetchingStripes reports whether a stripe is on its way. Peers that have restarted answer no request, so after one
@@ -142,12 +163,12 @@ func (aggregator *Aggregator) addAnnouncement(part *stripe, from identity.Public
 }
 
 func (aggregator *Aggregator) checkContent(part *stripe, from identity.PublicKey, content []byte) {
-	fetched, domain := &fetchedStripe{source: from}, aggregator.State.Domain
+	fetched, domain := &fetchedStripe{digest: cmp.Or(part.announcements[from], part.digest)}, aggregator.State.Domain
 	part.fetched = fetched
 	aggregator.runWork(func() func() {
 		digest := hashStripe(domain, content)
 		return func() {
-			if digest != part.announcements[from] {
+			if digest != fetched.digest {
 				aggregator.isFalseSource[from] = true
 				part.fetched = nil
 				return
@@ -165,7 +186,7 @@ func (aggregator *Aggregator) acceptContent(part *stripe) {
 		return
 	}
 	part.fetched = nil
-	if part.announcements[fetched.source] == part.digest {
+	if fetched.digest == part.digest {
 		aggregator.setStripeContent(part, fetched.content)
 	}
 }

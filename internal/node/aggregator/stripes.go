@@ -41,8 +41,7 @@ type stripe struct {
 // segment is the range [start, end) of the vector.
 type segment struct{ start, end int }
 
-func newStripes(layout dispersal.Layout) []*stripe {
-	stripeCount := protocol.CountStripes(layout.ParameterCount)
+func newStripes(layout dispersal.Layout, stripeCount int) []*stripe {
 	stripes, shardLength := make([]*stripe, stripeCount), layout.GetShardLength()
 	for index := range stripes {
 		start, end := index*shardLength/stripeCount, (index+1)*shardLength/stripeCount

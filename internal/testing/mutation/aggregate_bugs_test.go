@@ -62,6 +62,6 @@ var aggregateBugs = []bug{{
 	detectors: []string{"node/aggregator.TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed"},
 }, {
 	name: "a stripe need not match its digest", file: "node/aggregator/stripe_exchange.go",
-	original: "if digest != part.announcements[from] {", replacement: "if digest == (wire.Digest{}) {",
+	original: "if digest != fetched.digest {", replacement: "if digest == (wire.Digest{}) {",
 	detectors: []string{"node/aggregator.TestStripeThatDiffersFromItsAnnouncementIsFetchedAgain"},
 }}
