@@ -3,6 +3,7 @@ package operator
 import (
 	"archive/zip"
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,20 +25,53 @@ import (
 // file has minSharedModelBytes. The archives of an incremental backup share those copies, as they share the segments.
 const keptListName = "kept-tensors.json"
 
+// checksumPrefix names the SHA-256 of a copy's file, by which a backup without the key of the copy finds its damage.
+const checksumPrefix = "sha256-"
+
 // minSharedModelBytes keeps the archives of a small model self-contained. Tests lower it.
 var minSharedModelBytes = 1 << 20
 
-// shareFile replaces the file name by a copy in copyDirectory, which it creates unless it exists. id changes with the
-// content.
+// shareFile replaces the file name by a copy in copyDirectory, which it creates unless an intact one exists. id changes
+// with the content.
 func (source *backupSource) shareFile(name, id string, content io.Reader) error {
 	tag := wire.HashBytes(append([]byte(id), source.options.Keyring.FormatRecipients()...))
 	copyName := fmt.Sprintf("kept-%.16s.%.8x", path.Base(id), tag[:])
 	source.keptCopyNames[name] = copyName
-	_, err := os.Stat(filepath.Join(source.copyDirectory, copyName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return source.createSharedCopy(copyName, content)
+	copyPath := filepath.Join(source.copyDirectory, copyName)
+	checksumPath := filepath.Join(source.copyDirectory, checksumPrefix+copyName)
+	checksum, err := computeFileChecksum(copyPath)
+	if expected, _ := os.ReadFile(checksumPath); err == nil && bytes.Equal(checksum, expected) {
+		return nil
 	}
-	return err
+	// Earlier archives need the copy, so it stays until the next one is complete. It may lack only its checksum.
+	nextName := "next-" + copyName
+	nextPath := filepath.Join(source.copyDirectory, nextName)
+	if err := os.Remove(nextPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = source.createSharedCopy(nextName, content)
+	if err == nil {
+		checksum, err = computeFileChecksum(nextPath)
+	}
+	if err == nil {
+		err = os.Rename(nextPath, copyPath)
+	}
+	if err != nil {
+		return err
+	}
+	// This also syncs the directory, and so the rename.
+	return durable.ReplaceFile(checksumPath, checksum, 0o600)
+}
+
+func computeFileChecksum(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	hasher := sha256.New()
+	_, err = io.Copy(hasher, file)
+	return fmt.Appendf(nil, "%x\n", hasher.Sum(nil)), err
 }
 
 // addServiceFile adds a file outside the data directory.
@@ -94,15 +128,17 @@ func (archive *backupArchive) loadBlobList() error {
 	return err
 }
 
-// visitKeptCopies omits the copies that are absent or damaged. Their models then count as missing.
+// visitKeptCopies omits the copies that are absent or damaged, and sets keptError. Their models count as missing.
 func (archive *backupArchive) visitKeptCopies(visit func(blobPath, name string, content []byte) error) error {
 	for _, blobPath := range slices.Sorted(maps.Keys(archive.keptCopyNames)) {
 		name, _ := store.ParseBlobPath(blobPath)
-		content, err := archive.openSharedCopy(archive.keptCopyNames[blobPath]).readAll()
+		shared := archive.openSharedCopy(archive.keptCopyNames[blobPath])
+		content, err := shared.readAll()
 		if errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 		if _, damage := store.DecodeBlob(name, content); err != nil || damage != nil {
+			archive.keptError = fmt.Errorf("%s is absent or damaged; the next backup replaces it", shared.path)
 			continue
 		}
 		if err := visit(blobPath, name, content); err != nil {

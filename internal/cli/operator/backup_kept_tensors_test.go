@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tavora.example/fedledger/internal/config"
@@ -74,6 +75,7 @@ func TestIncrementalBackupsShareTheKeptTensors(t *testing.T) {
 	flipLastBit(t, copies[0])
 	_, err = VerifyBackup(t.Context(), saved.Path, false)
 	requireError(t, err, "retained models or aggregates are missing")
+	requireError(t, err, copies[0])
 	contents, err := RestoreBackup(saved.Path, t.TempDir(), false)
 	if err != nil || contents.MissingArtifactCount != 1 {
 		t.Errorf("a restore lacks %d artifacts with error %v, expected 1", contents.MissingArtifactCount, err)
@@ -115,4 +117,47 @@ func TestIncrementalBackupsShareTheFirstModel(t *testing.T) {
 	requireNoError(t, config.Write(restored, configuration))
 	_, err = VerifyData(t.Context(), restored, false)
 	requireNoError(t, err)
+}
+
+func TestIncrementalBackupReplacesDamagedSharedCopies(t *testing.T) {
+	defer func(original int) { minSharedModelBytes = original }(minSharedModelBytes)
+	minSharedModelBytes = 0
+	directory, disk := createValidator(t)
+	replaceWithAdapterModel(t, directory, disk, 1<<20)
+	requireNoError(t, disk.Close())
+	backupDirectory := t.TempDir()
+	options := BackupOptions{Keyring: createKeyring(t)}
+	writeBackup := func() string {
+		saved, err := WriteIncrementalBackup(t.Context(), directory, backupDirectory, 3, options)
+		requireNoError(t, err)
+		return saved.Path
+	}
+	first := writeBackup()
+	copies := listPaths(backupDirectory, "segments", "kept-*")
+	if len(copies) != 2 {
+		t.Fatalf("the shared copies are %q, expected the first model and the kept tensors", copies)
+	}
+	ciphertext := readFile(t, copies[0])
+	writeBackup()
+	if !bytes.Equal(readFile(t, copies[0]), ciphertext) {
+		t.Error("a backup has replaced an intact copy")
+	}
+	for _, path := range copies {
+		flipLastBit(t, path)
+	}
+	for _, path := range []string{writeBackup(), first} {
+		_, err := VerifyBackup(t.Context(), path, false)
+		requireNoError(t, err)
+	}
+}
+
+func TestEachModelOfAMissingKeptBlobCountsAsMissing(t *testing.T) {
+	stored := storedLedger{
+		blobNames: []string{"first", "second", "third", "aggregate"},
+		keptNames: map[string]string{"first": "base", "second": "base", "third": "other base"},
+	}
+	missing := stored.listMissingBlobs([]string{"first", "second", "third", "aggregate", "other base"})
+	if expected := []string{"first", "second"}; !slices.Equal(missing, expected) {
+		t.Errorf("the missing blobs are %q, expected %q", missing, expected)
+	}
 }

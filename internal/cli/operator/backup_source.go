@@ -117,7 +117,7 @@ func (source *backupSource) openDataOnce(ctx context.Context, checkReport func(*
 		}
 		return errors.New(message)
 	}
-	err = source.view.PinBlobs(source.blobNames)
+	err = source.view.PinBlobs(source.listAllBlobs())
 	if err == nil {
 		err = cmp.Or(source.checkpointError, source.checkBlobs(source.view.ListAllBlobs()))
 	}

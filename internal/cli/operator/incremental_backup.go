@@ -26,6 +26,7 @@ import (
 //	KEY-ENTRIES-TIME.backup  an archive without segments, in which segmentListName maps each to its copy
 //	segments/NAME.TAG        TAG follows from the segment's root and the recipients, which may change
 //	segments/kept-HASH.TAG   the kept tensors of a model, or the first model (keptListName)
+//	segments/sha256-kept-*   the checksum of that file
 const (
 	segmentListName = "segments.json"
 	archiveSuffix   = ".backup"

@@ -33,6 +33,8 @@ type backupArchive struct {
 	modelCopyName string
 	// modelError is set if a restore leaves out the first model, whose copy is absent or damaged.
 	modelError error
+	// keptError names a copy of kept tensors that visitKeptCopies has omitted.
+	keptError error
 }
 
 func openBackup(backupPath string) (*backupArchive, error) {

@@ -25,6 +25,8 @@ type storedLedger struct {
 	contents BackupContents
 	// blobNames lists the artifacts that the store must hold, about in the order in which a validator deletes them.
 	blobNames []string
+	// keptNames maps an element of blobNames to the blob of its kept tensors, if it has one.
+	keptNames map[string]string
 	// checkpointError is nil unless the ledger has no checkpoint, without which its log cannot be checked or exported.
 	checkpointError error
 }
@@ -54,11 +56,17 @@ func (files *serviceFiles) readLedger(records store.Store) (stored storedLedger,
 	if _, certifiedSize := certifier.GetLatest(); certifiedSize == 0 {
 		stored.checkpointError = fmt.Errorf("%w: the log has no checkpoint yet", errIncompleteData)
 	}
-	stored.blobNames = files.listRequiredBlobs(state, records)
+	stored.blobNames = files.listRequiredBlobs(state)
+	stored.keptNames = map[string]string{}
+	for _, digest := range state.ListArtifacts() {
+		if keptName := artifact.FindKeptBlob(records, digest); keptName != "" {
+			stored.keptNames[artifact.GetBlobName(digest)] = keptName
+		}
+	}
 	return stored, nil
 }
 
-func (files *serviceFiles) listRequiredBlobs(state *round.State, records store.Store) (names []string) {
+func (files *serviceFiles) listRequiredBlobs(state *round.State) (names []string) {
 	for _, hospital := range state.Membership.Hospitals {
 		if hospital.Standby.Key == files.key {
 			return nil // A standby of format 2 stored a ledger without its models.
@@ -92,19 +100,22 @@ func (files *serviceFiles) listRequiredBlobs(state *round.State, records store.S
 	})
 	for _, digest := range digests {
 		names = append(names, artifact.GetBlobName(digest))
-		if keptName := artifact.FindKeptBlob(records, digest); keptName != "" && !slices.Contains(names, keptName) {
-			names = append(names, keptName)
-		}
 	}
 	return names
 }
 
-// listMissingBlobs returns the elements of blobNames that are not in presentNames.
+// listAllBlobs returns the blobs of kept tensors, each of which many models need, and then blobNames.
+func (stored storedLedger) listAllBlobs() []string {
+	return append(slices.Compact(slices.Sorted(maps.Values(stored.keptNames))), stored.blobNames...)
+}
+
+// listMissingBlobs returns the elements of blobNames that are not in presentNames, or whose kept tensors are not.
 func (stored storedLedger) listMissingBlobs(presentNames []string) []string {
 	presentNames = slices.Sorted(slices.Values(presentNames))
 	return slices.DeleteFunc(slices.Clone(stored.blobNames), func(name string) bool {
 		_, isPresent := slices.BinarySearch(presentNames, name)
-		return isPresent
+		_, hasKeptTensors := slices.BinarySearch(presentNames, cmp.Or(stored.keptNames[name], name))
+		return isPresent && hasKeptTensors
 	})
 }
 

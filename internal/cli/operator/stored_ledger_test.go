@@ -20,11 +20,11 @@ func TestLedgerOfAStandbyRequiresNoBlobs(t *testing.T) {
 	state, err := integrity.ReplayBlocks(view, &source.genesis.Membership.Manifest)
 	requireNoError(t, err)
 	source.key = identity.NewKeyFromSeed([32]byte{1}).GetPublicKey()
-	if len(source.listRequiredBlobs(state, view)) == 0 {
+	if len(source.listRequiredBlobs(state)) == 0 {
 		t.Error("a removed validator requires no blobs, expected the retained models")
 	}
 	state.Membership.Hospitals[0].Standby.Key = source.key
-	if names := source.listRequiredBlobs(state, view); len(names) > 0 {
+	if names := source.listRequiredBlobs(state); len(names) > 0 {
 		t.Errorf("a standby requires %d blobs, expected 0", len(names))
 	}
 }

@@ -63,8 +63,8 @@ func VerifyBackup(ctx context.Context, backupPath string, allowsMissingArtifacts
 	}
 	stored, err := files.readLedger(view)
 	stored.contents.MissingArtifactCount = len(stored.listMissingBlobs(blobNames))
-	if !allowsMissingArtifacts {
-		err = errors.Join(err, stored.requireBlobs(blobNames))
+	if missingError := stored.requireBlobs(blobNames); missingError != nil && !allowsMissingArtifacts {
+		err = errors.Join(err, missingError, archive.keptError)
 	}
 	return stored.contents, errors.Join(err, describeDamage(report), stored.checkpointError, verifySegments(ctx, view))
 }

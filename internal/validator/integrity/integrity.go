@@ -149,7 +149,12 @@ func (report *Report) checkBlobs(view *store.View, yield func() error) error {
 	}
 	if report.Snapshot != nil {
 		state, _ := round.Open(report.Snapshot)
-		report.MissingArtifacts = slices.DeleteFunc(state.ListArtifacts(), artifact.NewCache(nil, view).Has)
+		cache := artifact.NewCache(nil, view)
+		for _, digest := range state.ListArtifacts() {
+			if !cache.Has(digest) && !slices.Contains(report.MissingArtifacts, digest) {
+				report.MissingArtifacts = append(report.MissingArtifacts, digest)
+			}
+		}
 	}
 	return nil
 }
