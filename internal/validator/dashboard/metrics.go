@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"math"
 	"net/http"
 	"runtime/debug"
 	"slices"
@@ -82,13 +83,7 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addOwnHospitalMetrics(collector.own)
 	sink.addGauge("own_privacy_obstacle", "1 if the privacy policy keeps this hospital's workstations out of rounds.",
 		convertBool(collector.Status.PrivacyObstacle != ""))
-	if budget := collector.Status.PrivacyBudget; budget != nil {
-		delta := collector.Membership.Settings.GetDelta()
-		sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise, at the setting delta.",
-			differential.FormatEpsilon(budget.SpentRho, delta))
-		sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.",
-			float64(budget.CountRemainingRounds()))
-	}
+	sink.addBudgetMetrics(collector.Status.PrivacyBudget, collector.Membership.Settings.GetDelta())
 	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.Log.CountMissing()))
@@ -239,4 +234,16 @@ func (sink metricSink) addLastRoundMetrics(rounds []protocol.RoundStatistics) {
 				"phase", phase.String(), seconds)
 		}
 	}
+}
+
+// addBudgetMetrics states no bound if budget is nil.
+func (sink metricSink) addBudgetMetrics(budget *differential.Budget, delta float64) {
+	epsilon := math.Inf(1)
+	roundCount := math.Inf(1)
+	if budget != nil {
+		epsilon = differential.FormatEpsilon(budget.SpentRho, delta)
+		roundCount = float64(budget.CountRemainingRounds())
+	}
+	sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise; +Inf under another policy.", epsilon)
+	sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.", roundCount)
 }
