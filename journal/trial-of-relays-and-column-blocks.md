@@ -67,8 +67,8 @@ The model read every changed or removed line of the existing tests from 9b807334
 | `deadline.TestGracePeriodResumesWhenStarvedValidatorsRecover` was overwritten by a file of the same name | Restored, and it passes |
 | `gateway.TestGatewayAmongManyHospitals` allows 3 and 6 s for a receipt instead of 1.5 s | Looser, by the design of the longer pause. The batch sizes are still exact, and a new case allows 0.5 s |
 | The low estimate of `gateway.TestSealingFollowsTheCertificatesAndNotTheEstimatedRate` is 9 s instead of 30 s | Looser. An estimate above `grace_period` now selects the rule for long batches, and no test has it wrongly so |
-| `membership.TestLargeModelsAndRostersArePreciseEnough` has 20,000 parameters instead of a million for 4 hospitals of 16,000 | Looser. The former case is no longer tested as accepted |
-| Error bounds of `model inspect` and `model.TestNextModelIsBitIdentical` | Looser, by up to half in the tested figures, because a value now stops at zero |
+| `membership.TestLargeModelsAndRostersArePreciseEnough` has 20,000 parameters instead of a million for 4 hospitals of 16,000 | Looser, but the former case was wrong: with 1,024 of those workstations at the weight cap, its roster has an error of 7.6%. It is now tested as refused |
+| Error bounds of `model inspect` and `model.TestNextModelIsBitIdentical` | Looser, by up to half in the tested figures, because a value now stops at zero. Only a result of exactly 0 may use the added part: that test, and now `TestEachElementIsWithinItsListedBound`, require the former bound of all others |
 | The simulator counts the bounds of a phase from the last failure of a gateway | Looser than the documented bound too: it counts members, idle gateways and repeated failures |
 | The size limit no longer refuses 400 million elements for protocols 1 to 4 | Harmless: such a proposal was an invalid payload, so no old block has one |
 | Codewords, stripes, their packing, and the initial rate | Replaced by tests that are as strict or stricter |

@@ -10,7 +10,7 @@ import (
 const minLargeParameterCount = 1 << 24
 
 // freeBuffers frees the model-sized buffers that are no longer used, just before another is allocated. A freed buffer
-// can be a few pages too short for the next one, and would then stay resident beside it (journal/workstation-agent.md).
+// can be a few pages too short for the next one, and would then stay resident beside it (journal/large-model-agent.md).
 func (work *participation) freeBuffers() {
 	runtime.GC()
 	if work.round.GetParameterCount() >= minLargeParameterCount {

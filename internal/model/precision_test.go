@@ -147,6 +147,10 @@ func TestEachElementIsWithinItsListedBound(t *testing.T) {
 			bounds := requireValue(manifest.ListErrorBounds(global, encoding, 1))["a"]
 			total := uint64(memberCount * (memberCount + 1) / 2)
 			for _, bound := range []float64{bounds.Initial, bounds.Settled} {
+				// No value is near zero, so the part of the listed bound that covers stopAtZero must stay unused.
+				limited := encoding
+				limited.NormLimit = requireValue(manifest.ListNormLimits(global, encoding))["a"]
+				bound = min(bound, manifest.GetRoundingBound(0, limited, Weight{1, 1, 0}, memberCount, 41))
 				aggregate, expected := make([]int32, manifest.GetUpdateLength(nil)), make([]float64, 2)
 				for member := range uint64(memberCount) {
 					trained := buildFile(nil, newTensor("a", dtype, 40+0.6*random.Float64(), -3-0.6*random.Float64()),
