@@ -40,3 +40,6 @@ any number of failures within the first bound, which includes the first failure 
 
 The first version counted every gateway that was not drained. Restarts of idle validators beside one liar then moved the close by 3 s, which
 `TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod` forbids. Only a gateway whose last heartbeat in service was busy counts now.
+
+The simulator's check of the close bound first took the restart from the schedule's faults. That allowed it for members and idle gateways, and missed a liar that feigns a failure (members' seed 302).
+It now reads the failure from the heartbeats that honest validators receive.

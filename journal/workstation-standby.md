@@ -37,4 +37,7 @@ A model followed the manual on real processes: 4 validators, 13 agents of which 
 The first attempt gave the standby a port that was in use. It was enrolled all the same, and the agent logged its failure every 2 s.
 `workstation standby` now tests the port before it creates anything, and restarts back off to a minute.
 
+The scenario runner has no agents, so `silent-links-standby` ran with `GOGC=25` in the standbys alone. Its [times](silent-validators.md#results) did not differ beyond the noise, and a standby that served
+40 updates of 4 MB peaked at 220 to 255 MB instead of 380.
+
 Not tried: two machines, the systemd unit's sandbox, encrypted keys, and a member's workstation.

@@ -95,6 +95,9 @@ func (validator *validator) receive(from *validator, message wire.Message) {
 			if process.sender = from; message.Kind == wire.KindShardDelivery {
 				validator.noteShardDelivery(message)
 			}
+			if message.Kind == wire.KindPeerStatus {
+				validator.world.recordHeartbeat(from, validator, message.Header)
+			}
 			process.node.HandleMessage(from.key.GetPublicKey(), message)
 			process.sender = nil
 		})

@@ -193,25 +193,6 @@ func (world *world) checkCloseBound() {
 	}
 }
 
-// measureLastFailure returns the time from deadline to the last fault that has stopped or cut off a validator or its
-// standby since, or 0. The term G counts from that fault.
-func (world *world) measureLastFailure(deadline time.Duration) (delay time.Duration) {
-	hasValidator := func(target int) bool {
-		key := world.getMachine(target).getSite().key.GetPublicKey()
-		return world.history.getCurrentCommittee().FindIndex(key) >= 0
-	}
-	for index, fault := range world.schedule.Faults {
-		switch fault.Kind {
-		case FaultCrash, FaultWipe, FaultRollback, FaultPause, FaultIsolation, FaultSendFailure:
-			start := world.result.FaultStarts[index]
-			if start > deadline && slices.ContainsFunc(fault.Targets, hasValidator) {
-				delay = max(delay, start-deadline)
-			}
-		}
-	}
-	return delay
-}
-
 // sentPayload is a payload that its honest author has sent. A crash of the author may lose it.
 type sentPayload struct {
 	author *process

@@ -74,9 +74,10 @@ type world struct {
 	workstations    []*workstation
 	stopActors      []func()
 
-	history    history
-	signatures signatureRecord
-	coalition  *coalition
+	history      history
+	signatures   signatureRecord
+	coalition    *coalition
+	lateFailures lateFailures
 	// leader is the one that a correct validator has last reported.
 	leader *validator
 	// lastCertificate is the latest certificate that an honest gateway has sent.
