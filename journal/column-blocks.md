@@ -40,6 +40,17 @@ the close bound. It now overlaps the quota.
 
 **Wrong guess:** that the replacements of late senders caused the tail. The last sums starved behind the stripes of their senders. The delay gains in one column and loses in the other, so it was not kept.
 
+As real processes, the scenario misses its targets of 50 and 30 s on the shared machine. Two rounds of one run each:
+
+| | Load average | `round_s` | `close_s` | Egress, MB |
+|---|---|---|---|---|
+| 31 bits, stripes precede sums | 553 | 57.5, 52.8 | 19.8, 20.4 | 78, 75 |
+| 31 bits, final | 683 | 72.5, 62.8 | 24.3, 21.1 | 75, 75 |
+| 15 bits, stripes precede sums | 366 | 33.7, 34.2 | 10.1, 10.5 | 44, 41 |
+| 15 bits, final | 385 | 32.3, 33.7 | 9.4, 9.4 | 43, 40 |
+
+In the simulator at 31 bits, spare shards take 8 s of the close, and sums and stripes 5.5 s each. The link alone needs 3.4 s for the sums. Check-in took 3 to 7 s in the real runs.
+
 ## Validators on slow links
 
 `foundation` with 15 bits and three dead validators, in the simulator with rated links, no time for computation, and at most two workstations in a hospital. One run each; other changes to pacing lie between them.
@@ -51,6 +62,9 @@ the close bound. It now overlaps the quota.
 
 Spare shards that waited behind others had looked overdue. A connection carries one message at a time, so the shards of each repair then blocked 16 of the 18 sources of stripes.
 What remains is the link: the result needs the votes of three validators on 300 Mbit/s, and 153 MB take them 4.5 s.
+
+In a later run a validator died with spare shards unsent, so the slow ones had to repair that head: 10.4 s to the result and 13.5 s to the last validator.
+That run also showed a race that is **not fixed**: a decline that arrives while a shard is being read from the disk does not cancel the answer. It cost one validator 3 s.
 
 A [trial](trial-of-relays-and-column-blocks.md) found that a validator on 5 Mbit/s served no result while rounds followed at once. A source has one request outstanding, so between two stripes the next round's shard took its connection for 14 s.
 With 7 validators, 1 million parameters and five rounds, as real processes at a load average of 400 to 700:
