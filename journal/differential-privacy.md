@@ -84,3 +84,20 @@ At 2,400, 25 scans from a pool of 300,000 stood in for each workstation's 1,250.
 | Patient, from F64 | 13.5, 14.0, 15.2 |
 
 These are for the deviation 32, which the smallest share has once D is large enough. A hospital with 40 times fewer members needs a fifth draw.
+
+A whole round of 5 million parameters, from `fedledger demo --model` with 4 validators and 4 agents on 4 shared cores, a trainer that copies a file, and the workstation unit.
+Each figure is the median of rounds 2 to 8 in seconds. The policies alternated, at loads of 250 to 800:
+
+| Mask layers | `exact` | `differential` |
+|---|---|---|
+| 1 | 1.8, 3.6, 1.2, 1.2, 1.2, 1.1 | 1.4, 1.5, 1.3, 1.1, 1.2, 1.2 |
+| 2 | 2.4, 2.2, 2.5, 2.7, 2.8, 2.3 | 9.0, 2.5, 2.7, 2.9, 2.6, 2.3 |
+
+The medians differ by about 4% and 8%, against a target of at most 15%. The 9.0 and the 3.6 were consecutive runs, so other work probably shared the cores. No larger consortium was timed.
+
+## Not done
+
+- Only the auditor counts the releases without noise. The ledger, the dashboard and `model history` state an epsilon that silently excludes them, apart from a warning on the proposal.
+- The simulator checks the ledger's accountant with random integers. It has no agent's accountant, exhausted budget or restore of a quorum; unit tests and one script of real processes cover the first two, and a unit test imitates the third.
+- After uploads to aborted rounds, the agents stop before the ledger does. Its alert then comes fewer than 10 rounds before the end, or not at all.
+- The auditor requires an applied proposal before each change of the budget's terms, but does not compare them with that proposal. It does not check the coverage rule.
