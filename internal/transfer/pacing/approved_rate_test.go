@@ -55,7 +55,7 @@ func TestQueuesOfThePeersDoNotLowerAnApprovedRate(t *testing.T) {
 		network := newNetwork(60, 15*mbit, pacing.Limits{})
 		network.local.Link.SetApprovedRate(0.9 * 15 * mbit)
 		network.getQueue(selected).DrawJitter = func() time.Duration {
-			return network.Elapsed / time.Second % 4 * 40 * time.Millisecond
+			return time.Duration(int(network.Elapsed.Seconds())%4*40) * time.Millisecond
 		}
 		network.fillLink(selected, network.peers, wire.PriorityQuorum)
 		if share, _ := network.measureShare(selected, network.peers, 30*time.Second); share < 0.88 {

@@ -26,7 +26,9 @@ func TestDashboardInBrowser(t *testing.T) {
 	ledger.changeStatus(func(status *protocol.Status) {
 		round := &status.Rounds[2]
 		status.Phase, round.RosterAt, round.RosterCount, round.CreditedCount = protocol.PhaseSubmit, status.Time, 58, 31
-		status.Transfers = []protocol.TransferProgress{{Subject: protocol.TransferBatch, DoneBytes: 5e6, TotalBytes: 2e7}}
+		status.Transfers = []protocol.TransferProgress{
+			{Subject: protocol.TransferBatch, DoneBytes: 5e6, TotalBytes: 2e7},
+		}
 		status.Peers[1].IsConnected, status.Peers[7].Round = false, 1
 	})
 	for selector, expected := range map[string]string{
