@@ -86,15 +86,16 @@ func TestStoredConsortiumOfVersion2(t *testing.T) {
 	defer func() { _ = lock.Close() }()
 	archivePath, err := filepath.Abs("testdata/upgrade/version-2.tar.gz")
 	requireNoError(t, err)
-	stepPath, err := filepath.Abs("testdata/upgrade/choose-policy-in-check.sh")
-	requireNoError(t, err)
+	stepDirectory := filepath.Dir(archivePath)
 	// The vote on the policy ends rounds, and takes the proposal ID 5.
-	runScript(t, fmt.Sprintf(`tar -xzf '%s' --no-same-owner
-		sed -e 's/^readonly NEXT_ROUND=/NEXT_ROUND=/' -e '/^# The trainer saves its input/r %s' \
+	runScript(t, fmt.Sprintf(`tar -xzf '%[1]s' --no-same-owner
+		sed -e 's/^readonly NEXT_ROUND=/NEXT_ROUND=/' \
+			-e '/^# The trainer saves its input/r %[2]s/choose-policy-in-check.sh' \
+			-e '/^  assert_old_log_is_prefix audit-log$/r %[2]s/follow-repetition-in-check.sh' \
 			-e 's/show 5/show 6/; s/approve 5/approve 6/' ops-fixture/check.sh > ops-fixture/copy.sh
 		printf '#!/bin/sh\nexec fedledger "$@"\n' > command.sh
 		chmod +x command.sh
-		bash ops-fixture/copy.sh command.sh`, archivePath, stepPath))
+		bash ops-fixture/copy.sh command.sh`, archivePath, stepDirectory))
 }
 
 func TestStoredConsortiumOfVersion3(t *testing.T) {
