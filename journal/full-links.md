@@ -14,7 +14,7 @@ That exaggerates stalls, which is how the first cause showed. The same patch ran
 
 | Trace | Cause | Change | Before | After |
 |---|---|---|---|---|
-| An uplink of 15 Mbit/s fell to 6.9 in one stall of 2 s, and stayed there for 100 s | Growth needs eight quiet samples in a row, of 0.4 s each. A sample needs q−1 busy connections, and spare shards use 18 of 39, so the estimate then froze | The approved rate is a floor until the link has held back 150 ms of data. It returns with the bytes that wait for tokens, and needs no sample | Last certificate after 107 s | Shards end after 31 s, in virtual time |
+| An uplink of 15 Mbit/s fell to 6.9 in one stall of 2 s, and stayed there for 100 s | Growth needs eight quiet samples in a row, of 0.4 s each. A sample needs q−1 busy connections, and spare shards use 18 of 39, so the estimate then froze | The approved rate is a floor until the link has held back 150 ms of data. It returns with the bytes that wait for tokens, and needs no sample | Last certificate after 107 s | All shards after 32 s, in virtual time |
 | Downlinks of 40 Mbit/s granted 50 | Members give no samples. Without one, the rate grew to 5% above any throughput, and never fell | A queue that delays every chunk takes that gain back | Queue of 1.1 s, in virtual time | 0.13 s |
 | Uplinks of validators fell from 36 to 1 Mbit/s in `members-bytes` | They waited for the grants of full downlinks, and took those queues for their own | A grant states that the downlink is full. A sample in which three quarters of the paths wait for that has no queue | 38 and 72 s, load 540 | 35 and 39 s, load 330, with the previous row |
 
@@ -33,7 +33,7 @@ A link that is slower than approved is probed again after a delay that doubles u
 
 | Case | Rule | Before | After |
 |---|---|---|---|
-| A batch takes longer than `grace_period` | It waits for uploads in progress, and after the last request for half the time since the roster: at least 5.25 s, and at most a quarter of a batch | 91 batches in `large-model-links` | 60 in each of 6 rounds |
+| A batch takes longer than `grace_period` | It waits for uploads in progress, and after the last request for half the time since the roster: at least 5.25 s, and at most a quarter of a batch | 91 batches in `large-model-links` | 60 in every round |
 | Many members | The pause is at least a share of the time since the phase began, up to 5.25 s. The share is a sixtieth for each member of a validator, up to a half | 471 batches and 663 groups in `members-count` | 302 and 323 |
 
 - **My first rule followed the design,** and sealed nothing that would be in transit at the cutoff. With a pause of a quarter of a batch, one dropout would have delayed a member of `foundation`
@@ -41,7 +41,7 @@ A link that is slower than approved is probed again after a delay that doubles u
 - **The interval was not the cause among members.** It was already 21 s. Requests came in clumps 1 to 4 s apart, and the pause was about 0.3 s. Scaling the interval by hospitals/n would have changed little,
   and made the stated receipt time the deadline. The longer pause costs a hospital with a dropout up to 5 s for its receipts, in a round that waits for the deadline anyway.
 - A batch's time now leaves out failed validators. In `foundation`, three of them raise it from 19 to 65 s.
-- At a load of 650 to 1,000, one round of `members-count` lost 392 credits: its workstations were still uploading 23 s after the deadline. That build lacked the clock that slows under starvation.
+- At a load of 650 to 1,000, one round of `members-count` lost 392 credits: gateways were still sealing updates 23 s after the deadline. The cause was not isolated. That build lacked the clock that slows under starvation, and four later rounds at loads above 300 lost none.
 
 ## The order on a link
 
@@ -60,5 +60,32 @@ Decoding had taken 33 s for 20 s of bytes for two reasons. The rates were frozen
 Downlinks still idle for about 2 s between the sums and the stripes.
 
 **Large shards end one after another.** With equal turns, a full downlink ends all of them at once, and holds nearly all their bytes before it can verify one. Every second turn now goes to the shortest shard of 4 MiB or more.
-Half then end after 74% of the time, and the incomplete ones hold at most a quarter of the bytes, by calculation. I had expected 50%. A sender whose own link needs two thirds of that time ends 12% later; in a strict order it would be 67%.
+Half then end after 74% of the time, and the incomplete ones hold at most a quarter of the bytes, by calculation. I had expected 50%. A sender whose own link needs two thirds of that time ends 12% later; a strict order would add up to 67%.
 Its effect on a round was not timed alone.
+
+## Results
+
+Real processes, with relays, column blocks and packing, on the shared machine. Each pair is the two rounds of one run, with its mean load average. None lost credit.
+
+| Scenario | Target | `round_s` |
+|---|---|---|
+| `large-model-links` | 50 | 53, 57 (500); 68, 66 (680); 64, 68 (510) |
+| With 15 bits | 30 | 28, 26 (560); 30, 34 (240); 39, 40 (390); 35, 46 (410) |
+| `uneven-links`, 15 bits | 13 | 6.3, 6.1 (260); 9.3, 9.5 (520); 12.8, 14.5 (230, an earlier build) |
+| `members-bytes`, 15 bits | 35 | 27, 28 (570); 31, 36 (620); 35, 39 (330) |
+
+A round of `large-model-links` needs 320 to 350 core-seconds, about half of them for chunks of 8 KiB, their grants and the scheduler. A process that stalls cannot send the lost bytes later, so these runs measure the machine too.
+In virtual time the links allow 45 s, so the code of 32 rows was not built. It would save about 12 s of that, by calculation.
+
+`members-count` sealed 300 to 318 batches, for a limit of 360. **A validator needs 6.7 to 7.4 core-seconds, for a target of 4.5,** at loads above 300. It needed 9.7 and 11.0 at a load of 540 before the longer pause.
+The profile is flat. Curve operations take about 30%. Sockets and the scheduler take about 35%, and 27,000 of 31,000 messages in the uploads are heartbeats of members, heartbeats to them, and their acknowledgements.
+Carrying an acknowledgement in the next heartbeat would save about a tenth, but changes how a silent connection is detected, and was not built.
+
+With 13 hospitals on 20 Mbit/s and 3 million parameters, one run of three rounds each, at loads of 600 to 700:
+
+| Approved rate | `round_s` |
+|---|---|
+| That of the link | 18, 22, 22 |
+| Three times that | 21, 22, 25 |
+| Half | 31, 22, 20 |
+| None | 23, 29, 22 |
