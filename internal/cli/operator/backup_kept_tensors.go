@@ -54,12 +54,11 @@ func (source *backupSource) shareFile(name, id string, content io.Reader) error 
 		checksum, err = computeFileChecksum(nextPath)
 	}
 	if err == nil {
-		err = os.Rename(nextPath, copyPath)
+		err = durable.RenameFile(nextPath, copyPath)
 	}
 	if err != nil {
 		return err
 	}
-	// This also syncs the directory, and so the rename.
 	return durable.ReplaceFile(checksumPath, checksum, 0o600)
 }
 
