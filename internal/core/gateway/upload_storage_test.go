@@ -30,8 +30,8 @@ func startSpooling(t *testing.T) (*nodetest.Cluster, *memoryspool.Spool, []*node
 	spool := &memoryspool.Spool{}
 	validator := cluster.Validators[0]
 	validator.Spool = spool
-	// The rest of a round is estimated at between 6 and 7 vectors.
-	validator.WorkingSetBytes = (7 + residentUpdateCount) * spooledUpdateBytes
+	// The rest of a round is estimated at between 5 and 6 vectors.
+	validator.WorkingSetBytes = (6 + residentUpdateCount) * spooledUpdateBytes
 	validator.Start()
 	cluster.RunFor(5 * time.Second)
 	cluster.CheckIn(cluster.Workstations...)
