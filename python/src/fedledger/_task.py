@@ -129,6 +129,7 @@ class Task:
 
         The first dimension of each tensor of a batch is the patient. A row holds all visits of its patient, padded if
         necessary, and no patient may have a second row. `compute_loss(network, *row)` returns the loss of one patient.
+        Neither a row nor its loss may depend on other patients, as it does through locally computed statistics.
         `patient_count` is public, so it should be a constant near the number of rows. The agent adds the noise.
         """
         metadata = self._create_metadata("patient_count", patient_count)

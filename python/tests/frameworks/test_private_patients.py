@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 import torch
+from torch.utils.data import BatchSampler, DataLoader, RandomSampler, TensorDataset, WeightedRandomSampler
 
 import fedledger
 from file_task import create_task
@@ -73,6 +74,38 @@ def test_parameter_with_two_tensors_of_the_model_counts_twice() -> None:
     total = send_steps(network, lambda run, row: 100 * run(row).sum(), [(torch.ones(1, 2),)])
     assert total.norm().item() == pytest.approx(CLIP_NORM)
     assert not total[-2:].any()
+
+
+PATIENTS = TensorDataset(torch.ones(4, 8, 2))
+
+
+@pytest.mark.usefixtures("example")
+@pytest.mark.parametrize(
+    ("batches", "expected"),
+    [
+        (PATIENTS, "batches is a Dataset"),
+        ([torch.ones(1, 8, 2)], "a batch is a Tensor"),
+        (DataLoader(PATIENTS, batch_size=2, drop_last=True), "drop_last=True"),
+        (DataLoader(PATIENTS, batch_sampler=BatchSampler(range(4), 2, drop_last=True)), "drop_last=True"),
+        (DataLoader(PATIENTS, sampler=WeightedRandomSampler([9, 1, 1, 1], 4)), "WeightedRandomSampler"),
+        (DataLoader(PATIENTS, sampler=RandomSampler(PATIENTS, replacement=True)), "RandomSampler"),
+        (DataLoader(PATIENTS, sampler=RandomSampler(PATIENTS, num_samples=8)), "RandomSampler"),
+    ],
+)
+def test_batches_that_exceed_the_sensitivity_are_refused(batches: Any, expected: str) -> None:
+    network = torch.nn.Linear(2, 1)
+    fedledger.save_model(network.state_dict(), "model")
+    with pytest.raises((TypeError, ValueError), match=expected):
+        send_steps(network, lambda run, row: run(row).sum(), batches)
+
+
+def test_shuffled_batches_give_the_same_sum(example: Any) -> None:
+    patients = example.generate_patients(9, seed=0)
+    ordered, shuffled = (
+        send_steps(example.create_network(), example.compute_loss, DataLoader(patients, 4, shuffle=is_shuffled))
+        for is_shuffled in (False, True)
+    )
+    torch.testing.assert_close(shuffled.float(), ordered.float())
 
 
 def test_steps_need_the_patient_unit(example: Any) -> None:
