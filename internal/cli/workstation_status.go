@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/agent"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/workstation"
 )
@@ -103,8 +104,8 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 			weightCap, record.Reason)
 	}
 	if budget != nil {
-		fmt.Fprintf(table, "\nPrivacy budget: epsilon %g of %g is spent for each %s, at delta %g; %d rounds remain.\n",
-			budget.SpentEpsilon, budget.MaxEpsilon, budget.Unit, budget.Delta, budget.RemainingRoundCount)
+		fmt.Fprintf(table, "\nPrivacy budget: %s.\n", differential.DescribeEpsilon(budget.SpentEpsilon,
+			budget.MaxEpsilon, budget.Delta, differential.Unit(budget.Unit), budget.RemainingRoundCount))
 	}
 	return table.Flush()
 }

@@ -51,9 +51,15 @@ func (budget Budget) CountRemainingRounds() uint64 {
 
 // Describe states the spent and the remaining budget as epsilon at delta.
 func (budget Budget) Describe(delta float64) string {
-	return fmt.Sprintf("epsilon %g of %g is spent for each %s, at delta %g; %d rounds remain",
-		FormatEpsilon(budget.SpentRho, delta), FormatEpsilon(budget.MaxRho, delta), budget.Unit, delta,
-		budget.CountRemainingRounds())
+	return DescribeEpsilon(FormatEpsilon(budget.SpentRho, delta), FormatEpsilon(budget.MaxRho, delta), delta,
+		budget.Unit, budget.CountRemainingRounds())
+}
+
+// DescribeEpsilon is Budget.Describe for converted values. No accountant knows whether another policy has released a
+// round, and no epsilon would bound that round.
+func DescribeEpsilon(spentEpsilon, maxEpsilon, delta float64, unit Unit, remainingRoundCount uint64) string {
+	return fmt.Sprintf("epsilon %g of %g is spent for each %s, at delta %g, not counting any round without noise; "+
+		"%d rounds remain", spentEpsilon, maxEpsilon, unit, delta, remainingRoundCount)
 }
 
 // FormatEpsilon is ComputeEpsilon, rounded up to 3 decimal places.

@@ -66,7 +66,8 @@ func TestEpsilonIncludesWhatIsSpent(t *testing.T) {
 		t.Fatalf("the budget is %+v, expected exactly 100 rounds", settings.GetBudget(0))
 	}
 	err := applyTypedValues(&settings, "epsilon=2 rounds=10", spentRho)
-	const expected = "epsilon 1 of 2 is spent for each patient, at delta 1e-05; 10 rounds remain"
+	const expected = "epsilon 1 of 2 is spent for each patient, at delta 1e-05, not counting any round without " +
+		"noise; 10 rounds remain"
 	if actual := settings.GetBudget(spentRho).Describe(settings.GetDelta()); err != nil || actual != expected {
 		t.Errorf("the budget is %q with err=%v, expected %q", actual, err, expected)
 	}
