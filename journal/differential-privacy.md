@@ -4,7 +4,7 @@
 
 [`exact` and `cohort`](privacy-policies.md) bound nothing about the model itself. The earlier example ran DP-SGD at each workstation, which adds √n times the noise
 that the sum needs: 80.0% against 90.6% in a simulation of 60 workstations at ε = 1. The masks hide each workstation's share of the noise, so the shares only
-have to add up. **A model wrote the argument below, and nobody has reviewed it.**
+have to add up. **A model wrote the argument below, and [another model has reviewed it](review-of-differential-privacy.md). No person has.**
 
 ## Mechanism
 
@@ -97,7 +97,7 @@ The medians differ by about 4% and 8%, against a target of at most 15%. The 9.0 
 
 ## Not done
 
-- Only the auditor counts the releases without noise. The ledger, the dashboard and `model history` state an epsilon that silently excludes them, apart from a warning on the proposal.
+- Only the auditor counts the releases without noise. The ledger, the dashboard and `model history` say that their epsilon excludes them, but not whether there were any.
 - The simulator checks the ledger's accountant with random integers. It has no agent's accountant, exhausted budget or restore of a quorum; unit tests and one script of real processes cover the first two, and a unit test imitates the third.
 - After uploads to aborted rounds, the agents stop before the ledger does. Its alert then comes fewer than 10 rounds before the end, or not at all.
 - The auditor requires an applied proposal before each change of the budget's terms, but does not compare them with that proposal. It does not check the coverage rule.

@@ -143,9 +143,11 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 		actual := readValues(next, spec.Name)
 		bound := manifest.GetRoundingBound(tensorIndex, encoding, weight, 1, 0.6)
 		zeroBound := manifest.GetRoundingBound(tensorIndex, encoding, weight, 1+encoding.MemberCount, 0.6)
+		previous := readValues(global, spec.Name)
 		for index, expected := range readValues(trained, spec.Name) {
+			hasStoppedAtZero := actual[index] == 0 && previous[index]*expected < 0
 			if distance := math.Abs(actual[index] - expected); distance > zeroBound ||
-				distance > bound && actual[index] != 0 {
+				distance > bound && !hasStoppedAtZero {
 				t.Fatalf("%s[%d]=%g, expected %g", spec.Name, index, actual[index], expected)
 			}
 		}

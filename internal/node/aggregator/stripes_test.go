@@ -55,16 +55,21 @@ func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
 
 // closeWithWrongStripes requires an exact result with the vote of a slow validator, although the faulty validators 5
 // and 6 announce first and serve only zeros. If isAnnounced, they also announce the digest of the zeros.
-func closeWithWrongStripes(t *testing.T, isAnnounced bool) {
+// Unless hasSums, the slow validator can compute no stripe, so it must find the right ones. With them it must compute
+// none either, so it lags until the honest peers have fetched the columns of the liars' quotas and announced those too.
+func closeWithWrongStripes(t *testing.T, isAnnounced, hasSums bool) {
 	const slow, firstFaultyIndex = 3, 5
 	// Each stripe has 3 rows of 1,218 columns, and the last one 1 element less, which is in the same block of the code.
 	wrongStripe := rice.Encode(make([]int32, 3*1218))
 	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
 		delayLedgerOf(slow, envelope)
+		if hasSums {
+			envelope.Delay *= 2
+		}
 		message := &envelope.Message
 		switch {
 		case message.Kind == wire.KindShardSum:
-			envelope.IsDropped = envelope.To == slow // It can compute no stripe, so it must find the right ones.
+			envelope.IsDropped = envelope.To == slow && !hasSums
 		case envelope.From < firstFaultyIndex:
 			if message.Kind == wire.KindStripeDigest {
 				envelope.Delay = 10 * nodetest.Latency
@@ -89,11 +94,13 @@ func closeWithWrongStripes(t *testing.T, isAnnounced bool) {
 }
 
 func TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed(t *testing.T) {
-	closeWithWrongStripes(t, true)
+	closeWithWrongStripes(t, true, false)
+	closeWithWrongStripes(t, true, true)
 }
 
 func TestStripeThatDiffersFromItsAnnouncementIsFetchedAgain(t *testing.T) {
-	closeWithWrongStripes(t, false)
+	closeWithWrongStripes(t, false, false)
+	closeWithWrongStripes(t, false, true)
 }
 
 func isStripeMessage(envelope *nodetest.Envelope) bool {

@@ -73,6 +73,28 @@ func TestExecutionAndAuditUseNothingThatAToolchainMayChange(t *testing.T) {
 	}
 }
 
+// unstableUses allows the logarithms of epsilon, so nothing else in execution may call the functions that reach them.
+func TestExecutionComputesNoEpsilon(t *testing.T) {
+	functionName := regexp.MustCompile(
+		`^((Compute|Format|expand)Epsilon|FindRho|ExpandBudget|DescribeNoise|Describe)$`)
+	definingFiles := []string{"internal/differential/budget.go", "internal/membership/epsilon.go"}
+	source := loadSource(t)
+	for _, name := range source.listExecutionPackages() {
+		for _, file := range source.files[name] {
+			for node := range ast.Preorder(file) {
+				identifier, isIdentifier := node.(*ast.Ident)
+				if !isIdentifier || !functionName.MatchString(identifier.Name) {
+					continue
+				}
+				position := source.positions.Position(node.Pos())
+				if !slices.Contains(definingFiles, position.Filename) {
+					t.Errorf("%v: %s may differ between Go versions; compare rho instead", position, identifier.Name)
+				}
+			}
+		}
+	}
+}
+
 // The compiler fuses x*y+z on arm64 and with GOAMD64=v3, which rounds once instead of twice. float64(x*y)+z forbids it.
 func TestExecutionHasNoFusedMultiplyAdd(t *testing.T) {
 	var importPaths []string

@@ -17,8 +17,11 @@ type lateFailures struct {
 
 func (world *world) recordHeartbeat(from, to *validator, header []byte) {
 	status, err := wire.Decode[peers.Status](header)
-	if err != nil || !to.hospital.isHonest() ||
-		world.history.getCurrentCommittee().FindIndex(from.getSite().key.GetPublicKey()) < 0 {
+	hasValidator := func(machine *validator) bool {
+		return world.history.getCurrentCommittee().FindIndex(machine.getSite().key.GetPublicKey()) >= 0
+	}
+	// A member that misses heartbeats restarts nothing.
+	if err != nil || !to.hospital.isHonest() || !hasValidator(from) || !hasValidator(to) {
 		return
 	}
 	failures, pair := &world.lateFailures, [2]*validator{from, to}
