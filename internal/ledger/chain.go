@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/protocol"
@@ -14,6 +15,10 @@ import (
 // payloadWindow is the number of decided blocks whose payloads are fetched and held in memory at once.
 const payloadWindow = 32
 
+// lookupRetryInterval follows a lookup of an absent record, which can load megabytes of neighboring ones. One in each
+// event would saturate the event loop, and the missing data would wait behind that backlog.
+const lookupRetryInterval = time.Second
+
 // trackedBlock is a block that is not executed yet.
 type trackedBlock struct {
 	*safety.Block
@@ -22,6 +27,8 @@ type trackedBlock struct {
 	payloads []*protocol.Payload
 	// isStored is true once the payloads are in a batch of the writer.
 	isStored bool
+	// nextLookupAt is the earliest time of another disk lookup of one of its payloads.
+	nextLookupAt time.Time
 }
 
 // chain holds the blocks above the executed one.
@@ -41,6 +48,9 @@ type chain struct {
 	// certifiedDigests is the set of the payloads in the first certifiedCount of those, all but the proposed one.
 	certifiedCount   int
 	certifiedDigests map[wire.Digest]bool
+	// The block with absentDigest was not on disk, and is not looked up again before nextLookupAt.
+	absentDigest wire.Digest
+	nextLookupAt time.Time
 }
 
 func newChain(executed position) chain {
@@ -79,7 +89,7 @@ func (instance *instance) listAncestors(height uint64, digest wire.Digest) ([]*t
 	for ; height > instance.chain.getDecidedHeight(); height-- {
 		block := instance.chain.undecided[digest]
 		if block == nil {
-			stored := instance.archive.readBlock(height, digest)
+			stored := instance.lookUpBlock(height, digest)
 			if stored == nil {
 				return nil, &Locator{Height: height, Digest: digest}
 			}
@@ -89,6 +99,20 @@ func (instance *instance) listAncestors(height uint64, digest wire.Digest) ([]*t
 	}
 	slices.Reverse(blocks)
 	return blocks, nil
+}
+
+// lookUpBlock returns the stored block, or nil if it is absent or was within lookupRetryInterval.
+func (instance *instance) lookUpBlock(height uint64, digest wire.Digest) *safety.Block {
+	chain := &instance.chain
+	if digest == chain.absentDigest && instance.host.Now().Before(chain.nextLookupAt) {
+		return nil
+	}
+	block := instance.archive.readBlock(height, digest)
+	if block == nil {
+		chain.absentDigest = digest
+		chain.nextLookupAt = instance.host.Now().Add(lookupRetryInterval)
+	}
+	return block
 }
 
 // listCertifiedBlocks returns listAncestors of the highest certified block.
@@ -200,7 +224,7 @@ func (instance *instance) collectPayloads(block *trackedBlock) bool {
 	for _, reference := range block.References[len(block.payloads):] {
 		var payload *protocol.Payload
 		if entry := instance.pool.GetEntry(reference.Digest); entry == nil {
-			payload = instance.archive.readPayload(block.Header.Height, reference.Digest)
+			payload = instance.lookUpPayload(block, reference.Digest)
 		} else if entry.IsValid {
 			payload = entry.Payload
 		}
@@ -210,6 +234,19 @@ func (instance *instance) collectPayloads(block *trackedBlock) bool {
 		block.payloads = append(block.payloads, payload)
 	}
 	return true
+}
+
+// lookUpPayload returns a stored payload of block, or nil. A block's payloads are stored together, so one miss postpones
+// the lookups of all of them.
+func (instance *instance) lookUpPayload(block *trackedBlock, digest wire.Digest) *protocol.Payload {
+	if instance.host.Now().Before(block.nextLookupAt) {
+		return nil
+	}
+	payload := instance.archive.readPayload(block.Header.Height, digest)
+	if payload == nil {
+		block.nextLookupAt = instance.host.Now().Add(lookupRetryInterval)
+	}
+	return payload
 }
 
 func (instance *instance) storePayloads(block *trackedBlock) {

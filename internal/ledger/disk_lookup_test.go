@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// A lookup of an absent record can take milliseconds. One in each event would saturate the event loop of a validator
+// with 600 peers, and the missing data would wait behind that backlog.
+func TestMissingDataIsNotLookedUpOnDiskInEachEvent(t *testing.T) {
+	for name, kinds := range map[string][]wire.Kind{
+		"payload": {KindPayloads}, "block": {KindPayloads, KindBlocks, consensus.KindProposal},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, 4, Options{})
+			order := cluster.listNextLeaders(4)
+			lagging := order[3]
+			cluster.withholdKinds(lagging, kinds...)
+			order[1].submitBody("data")
+			cluster.RunFor(3 * time.Second)
+			instance := lagging.ledger.instance
+			if isBlockMissing := instance.fetcher.missingBlock != nil; isBlockMissing != (name == "block") ||
+				lagging.state.height == cluster.getHeight() {
+				t.Fatalf("isBlockMissing is %v at height %d of %d, expected a missing %s",
+					isBlockMissing, lagging.state.height, cluster.getHeight(), name)
+			}
+			records := &lookupCountingStore{Store: lagging.disk}
+			instance.archive.records = records
+			const eventCount, maxLookupCount = 1000, 1
+			for range eventCount {
+				instance.advance()
+			}
+			if records.lookupCount > maxLookupCount {
+				t.Errorf("%d events made %d lookups, expected at most %d", eventCount, records.lookupCount, maxLookupCount)
+			}
+			instance.archive.records = lagging.disk
+			cluster.withholdKinds(nil)
+			cluster.requireCaughtUp(lagging, 5*time.Second)
+		})
+	}
+}
