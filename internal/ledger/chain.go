@@ -236,8 +236,8 @@ func (instance *instance) collectPayloads(block *trackedBlock) bool {
 	return true
 }
 
-// lookUpPayload returns a stored payload of block, or nil. A block's payloads are stored together, so one miss postpones
-// the lookups of all of them.
+// lookUpPayload returns a stored payload of block, or nil. A block's payloads are stored together, so one miss
+// postpones the lookups of all of them.
 func (instance *instance) lookUpPayload(block *trackedBlock, digest wire.Digest) *protocol.Payload {
 	if instance.host.Now().Before(block.nextLookupAt) {
 		return nil

@@ -34,7 +34,8 @@ func TestMissingDataIsNotLookedUpOnDiskInEachEvent(t *testing.T) {
 				instance.advance()
 			}
 			if records.lookupCount > maxLookupCount {
-				t.Errorf("%d events made %d lookups, expected at most %d", eventCount, records.lookupCount, maxLookupCount)
+				t.Errorf("%d events made %d lookups, expected at most %d",
+					eventCount, records.lookupCount, maxLookupCount)
 			}
 			instance.archive.records = lagging.disk
 			cluster.withholdKinds(nil)

@@ -11,7 +11,7 @@ func BenchmarkAbsentRecord(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer disk.Close()
+	b.Cleanup(func() { _ = disk.Close() })
 	for tableIndex := range uint64(4) {
 		batch := new(Batch)
 		for index := range uint64(100) {
