@@ -503,6 +503,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A proposal of protocol 1 let its proposer choose a share key](bug-unsigned-share-key-proposal.md) | |
 | [A backup that could not be restored was called intact](bug-unusable-backup-called-intact.md) | |
 | [After the upgrade, audits needed the archived segments](bug-upgrade-needs-archived-segments.md) | |
+| [Uploads congest the hospital's local network](bug-uploads-congest-the-local-network.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | The fix, by [trainer-views-signals-and-ties.md](trainer-views-signals-and-ties.md) |
 | [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
