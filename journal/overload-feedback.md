@@ -25,7 +25,7 @@ by own and remote gateway and by time, showed three causes.
 **Wrong guess.** We expected the run clock to suffice. With it alone, a run lost 921 and 543 credits: the runner was starved far more than
 the validators, which were idle while they waited. No gateway can measure that, so the second case of late uploads needs no measurement.
 With both, a run lost 1 of 5,920. That workstation's circuit breaker was open, and six other validators refused it before its own gateway
-had answered a probe. It now waits for that answer.
+had answered a probe. It now waits for that answer. Two later runs of three rounds lost none, one of them with the runner on three cores.
 
 Late check-ins could use the last three slots within 2 s. The groups after the deadline now share the grace period.
 
@@ -53,14 +53,47 @@ round-trip probes from 2,594 to under 200, and the time to readiness from 65 s t
 
 View changes, rebuilt batches and garbage collection were no cause: the same runs had no change of leader beyond the start, and at most ten collections.
 
+Core-seconds of the round, one figure for each run, at load averages of 130 to 690. The same work varies by a third with that load. Eight cores were not measured.
+
+| Cores | 9b807334, with the patch | After |
+|---|---|---|
+| 32 | | 53, 55 |
+| 4 | 71 | 68, 76, 78 |
+| 2 | 409, and 113 credits lost | 61, 80, 94 |
+| 1 | Aborted | 120 |
+| Validators alone on 4; their CPU only | | 34, 37 |
+| Validators alone on 1; their CPU only | Not run. No end after 170 s with only the run clock | 38, 42 |
+
+So a quarter of the cores costs the validators 1.0 to 1.2 times the CPU. With the workstations on the same cores, one costs 1.6 times as much as four, which misses
+the target of 1.3. The runner's process then gets the share of one validator, so arrivals spread over two minutes. Heartbeats and blocks cost by the second, and they bind.
+
 Rejected on paper: a leader that delays its blocks. The followers would need a longer timeout, which a faulty leader could then use.
 
 ## The end of a split
 
 | Cause | Change |
 |---|---|
-| A workstation closed the connection of each probe that found a gateway not ready. Every 1.5 s it also probed another validator, and fetched an opening from its own on a new connection. For 2,400 workstations that is up to 4,800 a second | It keeps the connection to its own gateway, and fetches the opening every 15 s. While that gateway holds its request and another one is isolated too, the probes slow down to 30 s |
+| A workstation closed the connection of each probe that found a gateway not ready. Every 1.5 s it also probed another validator, and fetched an opening from its own on a new connection. For 2,400 workstations that is up to 4,800 a second, by calculation | It keeps the connection to its own gateway, and fetches the opening every 15 s. While that gateway holds its request and another one is isolated too, the probes slow down to 30 s |
 | A silent connection between validators still took every heartbeat, ping and vote. The kernel delivered all of them at the end, on 1,800 links | Nothing more is written once a dial has failed too. In the test, at most 20 of 120 messages arrive |
 | After a long split every request had passed its deadline, so all were repeated at other hospitals: 2,000 after one of 10 minutes | The deadlines move by the length of the split |
+| At the start, each workstation probes n−q+1 validators | The hedged search ends after three that are isolated. No gain was measurable on the loaded machine |
+
+60 validators and 2,400 workstations were split in halves during the uploads, at load averages of 220 to 680. No run of the table lost a credit.
+
+| Code and split | Runs | First commit after it | Connections a second that ended at validators |
+|---|---|---|---|
+| 9b807334, 30 s | 1 | 1.0 s | 1,100 during it, and 1,640 in the next 10 s |
+| After, 30 s | 10 | 0.9 to 2.6 s | 77 to 1,060 during it, with a median of 920, and 750 to 970 in the next 10 s |
+| After, 600 s, without the last two changes | 1 | 2.0 s | 98, and 50 in its second half |
+
+A short split thus still costs each workstation about ten handshakes: its first search, and the outage's first probes. We guessed that slow probes caused further
+ones, but a hedge delay of 750 ms instead of 150 gave 815 a second in one run, and was dropped. The earlier code was not run with a long split.
 
 The delay of 40 s was not reproduced, so these causes of it are inferred. The runner's partitions hold bytes in proxies, and drop no packets.
+
+## Not tried
+
+- The simulator has no run clock. With one patched in for one validator, 200 schedules lost no credit, and two exceeded the time bound of the close by 0.4 s.
+- Throttling by a container's CPU quota, and a hypervisor's steal time, which the run-queue times omit.
+- `full-size` on an idle machine. At its peaks, the wait for a shared block could add up to half a second to a phase.
+- A workstation leaves a starved own gateway after its bound and the pauses on the wall clock. It keeps that request, but also asks the others.
