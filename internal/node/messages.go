@@ -93,7 +93,10 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		return err
 	}
 	switch message.Kind {
-	case wire.KindDecline: // It is for the network.
+	case wire.KindDecline: // The network has canceled the answers that it had queued.
+		if *wire.GetHeader[wire.Kind](message) == wire.KindShardResponse {
+			return node.roleManager.routeRoundMessage(from, message)
+		}
 	case wire.KindPeerStatus:
 		node.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindArtifactRequest:

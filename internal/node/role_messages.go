@@ -40,6 +40,8 @@ func (manager *roleManager) routeRoundMessage(key identity.PublicKey, message wi
 		}
 	case wire.KindShardRequest:
 		roles.custodian.HandleShardRequest(from, wire.GetHeader[protocol.ShardReference](message))
+	case wire.KindDecline:
+		roles.custodian.HandleShardDecline(from)
 	default:
 		if !manager.state.Committee.IsLightGateway(from) {
 			return manager.routeValidatorMessage(key, from.GetHospital().GetValidator(), message)

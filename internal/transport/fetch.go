@@ -23,10 +23,18 @@ const (
 
 var errUnexpectedLargeAnswer = errors.New("a large answer matches no outstanding request")
 
-// fetchRequest is a peer's request, with the value of link.requestCounts that it has set.
+// fetchRequest is a peer's request, with the value of link.requestCounts that it has set, or its decline of shards.
 type fetchRequest struct {
 	wire.Message
 	number uint32
+}
+
+// addFetchRequest drops request if maxWaitingFetchCount others wait.
+func (link *link) addFetchRequest(request fetchRequest) {
+	select {
+	case link.fetchRequests <- request:
+	default:
+	}
 }
 
 // serveFetchRequests hands on the peer's requests whose answers link carries. Each waits until the earlier answers are
@@ -42,7 +50,7 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 		}
 		answerKind := types[request.Kind].AnswerKind
 		// Shards are in memory anyway, and their repair must not wait for an acknowledgement.
-		isShard := types[answerKind].Body == wire.BodyShard
+		isShard := types[answerKind].Body == wire.BodyShard || request.Kind == wire.KindDecline
 		for !isShard && link.queue.getSizeBytes() >= maxUnreadBytes {
 			if link.queue.shrunk.wait(ctx) != nil {
 				return

@@ -20,6 +20,7 @@ var (
 		wire.KindShardProbe:      {Decode: wire.DecodeAs[any], Limits: testLimits},
 		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: 4 * testMaxBodyBytes},
 		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},
+		wire.KindShardRequest:    {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindShardResponse},
 		wire.KindArtifact: {
 			Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true,
 		},

@@ -77,3 +77,18 @@ func TestOnlyTheLatestRequestIsServedAfterADebt(t *testing.T) {
 		source.requireNoMessage(t)
 	})
 }
+
+func TestDeclineOfAShardIsDeliveredInTheOrderOfItsRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, requester := startVictim(t)
+		overdrawWork(source.getPeer(requester.key).links[wire.KindShardResponse.GetLane()].sendingWork, answerCost)
+		requester.Send(source.key, wire.NewMessage(wire.KindShardRequest, "declined"))
+		requester.Send(source.key, wire.NewMessage(wire.KindDecline, wire.KindShardResponse))
+		requester.Send(source.key, wire.NewMessage(wire.KindShardRequest, "awaited"))
+		for index, expected := range []wire.Kind{wire.KindShardRequest, wire.KindDecline, wire.KindShardRequest} {
+			if actual := source.receiveMessage(t).Kind; actual != expected {
+				t.Fatalf("message %d has kind %d, expected %d", index, actual, expected)
+			}
+		}
+	})
+}

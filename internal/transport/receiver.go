@@ -192,18 +192,21 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 	peer := receiver.peer
 	if message.Kind == wire.KindDecline {
 		kind, err := wire.DecodeHeader[wire.Kind](message)
-		if err == nil {
-			peer.links[kind.GetLane()].queue.cancelKind(*kind)
-			peer.links[kind.GetLane()].requestCounts[*kind].Add(1)
+		if err != nil {
+			return nil
+		}
+		link := peer.links[kind.GetLane()]
+		link.queue.cancelKind(*kind)
+		link.requestCounts[*kind].Add(1)
+		// A shard may still be being read from the disk. Among the requests, the decline cannot cancel a later one.
+		if *kind == wire.KindShardResponse {
+			link.addFetchRequest(fetchRequest{Message: message})
 		}
 		return nil
 	}
 	if answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind; answerKind != 0 {
 		link := peer.links[answerKind.GetLane()]
-		select {
-		case link.fetchRequests <- fetchRequest{message, link.requestCounts[answerKind].Add(1)}:
-		default:
-		}
+		link.addFetchRequest(fetchRequest{message, link.requestCounts[answerKind].Add(1)})
 		return nil
 	}
 	inbound := peer.limiters[receiver.connection.lane]

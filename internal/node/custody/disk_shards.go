@@ -17,8 +17,10 @@ const maxDiskAnswerCount = 2
 
 // diskAnswer is an answer to a request for a shard that may have been read for it alone.
 type diskAnswer struct {
-	isReading bool
-	transfer  wire.Transfer
+	batch wire.Digest
+	// isDeclined is set only while isReading. The network cancels an answer that it has queued.
+	isReading, isDeclined bool
+	transfer              wire.Transfer
 }
 
 // countMemoryShards returns how many shards fit ShardMemoryBytes.
@@ -85,10 +87,16 @@ func (custodian *Custodian) serveStoredShard(from identity.GatewayIndex, held *s
 		return !answer.isReading && !answer.transfer.IsPending()
 	})
 	custodian.diskAnswers[from] = answers
+	for _, answer := range answers {
+		if answer.isDeclined && answer.batch == held.subject {
+			answer.isDeclined = false
+			return
+		}
+	}
 	if len(answers) >= maxDiskAnswerCount || len(answers) > 0 && custodian.State.Committee.IsLightGateway(from) {
 		return
 	}
-	answer, read := &diskAnswer{isReading: true}, custodian.GetShardReader(held.subject)
+	answer, read := &diskAnswer{batch: held.subject, isReading: true}, custodian.GetShardReader(held.subject)
 	custodian.diskAnswers[from] = append(answers, answer)
 	response := protocol.ShardReference{
 		Round: custodian.State.Domain.Round, Batch: held.subject, Proof: held.stored.Proof,
@@ -97,6 +105,9 @@ func (custodian *Custodian) serveStoredShard(from identity.GatewayIndex, held *s
 		shard := read()
 		return func() {
 			answer.isReading = false
+			if answer.isDeclined {
+				return
+			}
 			message := wire.NewMessage(wire.KindShardResponse, response).WithTransfer(&answer.transfer)
 			if shard == nil {
 				custodian.ForgetShard(held.subject)
@@ -107,4 +118,11 @@ func (custodian *Custodian) serveStoredShard(from identity.GatewayIndex, held *s
 			custodian.Host.Send(custodian.State.GetGatewayKey(from), message)
 		}
 	})
+}
+
+// HandleShardDecline cancels the answers for gateway from whose shards are still being read.
+func (custodian *Custodian) HandleShardDecline(from identity.GatewayIndex) {
+	for _, answer := range custodian.diskAnswers[from] {
+		answer.isDeclined = answer.isReading
+	}
 }

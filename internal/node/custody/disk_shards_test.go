@@ -133,3 +133,37 @@ func TestBurstOfShardRequestsReadsTheDiskTwice(t *testing.T) {
 		t.Errorf("%s was read %d times, expected 2", name, count)
 	}
 }
+
+func TestDeclineCancelsOnlyTheAnswersThatAreBeingRead(t *testing.T) {
+	request, decline := wire.KindShardRequest, wire.KindDecline
+	for name, test := range map[string]struct {
+		kinds         []wire.Kind
+		declinedKind  wire.Kind
+		expectedCount int
+	}{
+		"declined":        {[]wire.Kind{request, decline}, wire.KindShardResponse, 0},
+		"requested again": {[]wire.Kind{request, decline, request}, wire.KindShardResponse, 1},
+		"declined twice":  {[]wire.Kind{request, decline, request, decline, request}, wire.KindShardResponse, 1},
+		"another kind":    {[]wire.Kind{request, decline}, wire.KindStripe, 1},
+	} {
+		cluster := startDiskRound(t)
+		batch, _ := cluster.certifyBatch(0, 0, 1, 2)
+		messages := map[wire.Kind]wire.Message{
+			request: wire.NewMessage(request, protocol.ShardReference{Round: 1, Batch: batch.Subject}),
+			decline: wire.NewMessage(decline, test.declinedKind),
+		}
+		answerCount := 0
+		cluster.Intercept = func(envelope *nodetest.Envelope) {
+			if envelope.To == 0 && envelope.Message.Kind == wire.KindShardResponse {
+				answerCount++
+			}
+		}
+		for _, kind := range test.kinds {
+			cluster.Inject(0, 1, messages[kind])
+		}
+		cluster.RunFor(time.Second)
+		if answerCount != test.expectedCount {
+			t.Errorf("%s: answerCount=%d, expected %d", name, answerCount, test.expectedCount)
+		}
+	}
+}
