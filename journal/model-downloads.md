@@ -35,4 +35,12 @@ The timeout of a countersignature had the same fault. It now grows by 30 ns for 
 
 It was left after 3 s, whatever it was fetching. It now keeps its workstations for 6 s after each heartbeat with progress, and a download tries it even if a probe found it not ready.
 
-Not covered: a gateway that is still catching up refuses the request, so its workstations download elsewhere, though [only the aggregate](aggregate-downloads.md) if they have the previous model.
+## A gateway that is catching up
+
+It refused the request, so each of its workstations downloaded from another hospital, if [only the aggregate](aggregate-downloads.md). It now holds its own workstations' downloads, and they try it even if a probe found it catching up.
+The rule above then applies: they stay while it receives chunks, and otherwise ask elsewhere after the silence timeout. Their request stays open, so its readiness withdraws those downloads.
+
+The hold ends 30 s after the first held download, and starts again only once the gateway has served the round. Any chunk counts as progress, so one that never catches up could otherwise cost every round.
+The tests run in virtual time, and no run of real processes has measured the gain.
+
+Not covered: a catch-up of more than 30 s, one that receives only small messages for longer than the silence timeout, and an emptied gateway that does not yet know the workstation's key.

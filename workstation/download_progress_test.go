@@ -2,6 +2,7 @@ package workstation
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,46 @@ func TestModelIsDownloadedElsewhereOnlyWithoutProgress(t *testing.T) {
 			if len(sources) != test.expectedSourceCount || elapsed > test.maxTime+2*time.Second {
 				t.Errorf("the sources are %v after %v, expected %d within %v",
 					sources, elapsed, test.expectedSourceCount, test.maxTime)
+			}
+		})
+	}
+}
+
+func TestModelIsRequestedFromAnOwnGatewayThatAProbeFindsCatchingUp(t *testing.T) {
+	const catchUpTime = 20 * time.Second
+	for name, test := range map[string]struct {
+		download        behavior
+		isRemoteAllowed bool
+		maxTime         time.Duration
+	}{
+		"fetches": {
+			reportUnreadiness(reportProgress(transport.ProgressFetching, catchUpTime, catchUpTime)), false, catchUpTime,
+		},
+		"is idle": {reportUnreadiness(beStalled), true, silenceTimeout},
+		"refuses": {refuseWith(protocol.RefusalUnavailable), true, 0},
+	} {
+		runSimulated(t, name, func(t *testing.T) {
+			cluster := newCluster(t, 4, 1)
+			own := cluster.listOrder()[0]
+			// The silence opens the own gateway's circuit breaker, so the download begins with a probe.
+			cluster.setBehavior(beSilent, own)
+			round := requireValue(cluster.newClient(0, Config{}).WaitForRound(t.Context(), 1))
+			time.Sleep(2 * silenceTimeout)
+			cluster.setBehavior(func(
+				ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+			) (*protocol.Response, error) {
+				if request.Operation == protocol.GetStatus {
+					return &protocol.Response{Status: &protocol.Status{}}, nil
+				}
+				return test.download(ctx, request, serve)
+			}, own)
+			start := time.Now()
+			requireValue(round.GetModel(t.Context()))
+			sources, elapsed := cluster.listReceivers(protocol.GetArtifact), time.Since(start)
+			hasRemote := slices.ContainsFunc(sources, func(source string) bool { return source != own })
+			if hasRemote != test.isRemoteAllowed || elapsed > test.maxTime+time.Second {
+				t.Errorf("the sources are %v after %v, expected a remote one=%t within %v",
+					sources, elapsed, test.isRemoteAllowed, test.maxTime)
 			}
 		})
 	}

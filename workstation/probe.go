@@ -43,6 +43,8 @@ func (probe *probe) checkReadiness() {
 		verdict = failover.VerdictSucceeded
 	} else if errors.Is(err, errIsolated) {
 		verdict = failover.VerdictIsolated
+	} else if errors.Is(err, errNotReady) {
+		verdict = failover.VerdictCatchingUp
 	}
 	pool.reportEvent(func(now time.Time) {
 		pool.releaseConnection(probe.target, probe.connection, err)

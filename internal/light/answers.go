@@ -54,6 +54,11 @@ func (source readerSource) CheckReadiness(session.Readiness) *protocol.Response 
 
 func (source readerSource) IsRefusalDelayed() bool { return false }
 
+func (source readerSource) IsCatchingUp() bool {
+	light := source.light
+	return light.describeUnreadiness() != "" && light.trust.conflict == nil && light.exclusion == nil
+}
+
 func (source readerSource) GetStatus() *protocol.Status { return source.light.GetStatus() }
 
 func (source readerSource) GetModel() wire.Digest { return source.light.roles.view.Opening.Model }

@@ -84,8 +84,17 @@ func (source *logSource) CheckReadiness(required session.Readiness) *protocol.Re
 	return answer
 }
 
+func (source *logSource) IsCatchingUp() bool {
+	node := source.node
+	return !node.hasCaughtUp() && node.history.conflict == nil && !node.isOutsideCommittee()
+}
+
+func (node *Node) isOutsideCommittee() bool {
+	return node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0
+}
+
 func (node *Node) describeUnreadiness() string {
-	if node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0 {
+	if node.isOutsideCommittee() {
 		return fmt.Sprintf("the validator is not in the committee of epoch %d", node.state.Domain.Epoch)
 	}
 	return "the validator is catching up"

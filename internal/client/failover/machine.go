@@ -45,6 +45,9 @@ const (
 	// VerdictIsolated is a probe of a gateway that has caught up but is not ready. It counts as VerdictFailed while
 	// another gateway may be usable.
 	VerdictIsolated
+	// VerdictCatchingUp is a probe of a gateway that states that it has not caught up. It counts as VerdictFailed,
+	// except that a download tries an own gateway.
+	VerdictCatchingUp
 )
 
 // Machine holds what the operations of one workstation share.

@@ -245,7 +245,10 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 		return
 	}
 	// A gateway with a slow link or a hung disk is not ready so that its standby serves, but it may still earn credit.
-	isFallback := verdict == VerdictIsolated && probed.isLocal && (operation.isInOutage || operation.request.IsDownload)
+	isFallback := verdict == VerdictIsolated && probed.isLocal && operation.isInOutage
+	if probed.isLocal && operation.request.IsDownload {
+		isFallback = verdict == VerdictIsolated || verdict == VerdictCatchingUp
+	}
 	if verdict == VerdictIsolated && !probed.isLocal {
 		operation.isolatedCount++
 	}

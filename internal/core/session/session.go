@@ -15,6 +15,10 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
+// maxDownloadHold bounds how long a process that is catching up holds its workstations' downloads. One that never
+// catches up may still receive chunks, which would keep them from other hospitals in every round.
+const maxDownloadHold = 30 * time.Second
+
 // Manager opens the sessions of one process, and holds their requests until they can be answered.
 type Manager struct {
 	// FailureReports holds the latest report of each of the hospital's workstations by ID, so its enrollments bound the
@@ -28,6 +32,8 @@ type Manager struct {
 	waiting []*Session
 	// workstationRefusedAt is the time of the last RecordWaitingWorkstation.
 	workstationRefusedAt time.Time
+	// downloadHoldStart is the time of the first held download since the process last served the round, or zero.
+	downloadHoldStart time.Time
 }
 
 // NewManager takes functions that return the access of the round in progress, and the Source of a new request.
@@ -115,7 +121,12 @@ func (session *Session) advance() {
 		return
 	}
 	request.Source.PrepareAttempt()
-	switch refusal := request.findRefusal(); {
+	refusal := request.findRefusal()
+	if refusal == nil && request.route.readiness == NeedsRoles {
+		session.manager.downloadHoldStart = time.Time{}
+	}
+	switch {
+	case refusal != nil && session.manager.holdDownload(request):
 	case refusal != nil && request.route.readiness == NeedsRoles && request.Source.IsRefusalDelayed():
 	case refusal != nil:
 		request.Respond(refusal)
@@ -124,6 +135,19 @@ func (session *Session) advance() {
 	default:
 		request.route.handleAtValidator(request.Source.(ValidatorSource))
 	}
+}
+
+// holdDownload reports whether request waits for the process to catch up, instead of being refused. Each workstation
+// would otherwise download the model over the hospital's link. It still leaves if the heartbeats state no progress.
+func (manager *Manager) holdDownload(request *Request) bool {
+	if request.Operation != protocol.GetArtifact || !request.IsFromOwnWorkstation() || !request.Source.IsCatchingUp() {
+		return false
+	}
+	now := manager.host.Now()
+	if manager.downloadHoldStart.IsZero() {
+		manager.downloadHoldStart = now
+	}
+	return now.Sub(manager.downloadHoldStart) < maxDownloadHold
 }
 
 // IsAnswering reports whether a worker builds the response to the pending request.

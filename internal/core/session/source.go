@@ -17,6 +17,8 @@ type Source interface {
 	CheckReadiness(required Readiness) *protocol.Response
 	// IsRefusalDelayed reports that the process is about to get a proof that the client needs with its refusal.
 	IsRefusalDelayed() bool
+	// IsCatchingUp reports that the process lacks NeedsRoles, and has neither halted nor left the consortium.
+	IsCatchingUp() bool
 
 	// GetPosition returns the round and the phase that the process has reached, or zeros.
 	GetPosition() (uint64, protocol.Phase)
