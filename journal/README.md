@@ -48,6 +48,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model's trial of the connectivity rule, tied models and outputs](trial-of-connectivity-models-and-outputs.md) | |
 | [A model's trial of the deadlines and the remote chain](trial-of-deadlines.md) | |
 | [A model's trial of relays and the close by blocks of columns](trial-of-relays-and-column-blocks.md) | |
+| [A model's trial of aggregate downloads, shared kept tensors and the workstation standby](trial-of-downloads-and-storage.md) | |
 | [A model's trial of pins, departures and failing tasks](trial-of-pins-departures-and-tasks.md) | |
 
 ## Models and investigations

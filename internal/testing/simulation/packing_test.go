@@ -25,7 +25,7 @@ func TestOverflowingDigitsAreBoundedByTheNormTest(t *testing.T) {
 	appliedCount := 0
 	for seed := range uint64(4) {
 		schedule := simulation.NewSchedule(seed, 4)
-		schedule.RoundCount = 4
+		schedule.RoundCount = 5
 		schedule.Hospitals[0].IsMalicious = true
 		schedule.PackUpdates()
 		result := runSchedule(t, schedule)
