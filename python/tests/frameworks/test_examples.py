@@ -99,7 +99,10 @@ def check_round(result: Any, applied_count: int, specs: list[Any], levels: Any) 
             np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)
     for name, limit in zip(names, limits, strict=True):
         expected = np.average([update[name].astype(np.float64) for update in updates], axis=0, weights=counts)
-        bound = WORKSTATION_COUNT * limit / 2**26 + np.spacing(np.abs(following[name])).astype(np.float64)
+        # A value that stops at zero instead of crossing it may have twice the rounding error (docs/models.md).
+        is_stopped = (following[name] == 0) & (expected * previous[name] < 0)
+        rounding_error = np.where(is_stopped, 2, 1) * WORKSTATION_COUNT * limit / 2**26
+        bound = rounding_error + np.spacing(np.abs(following[name])).astype(np.float64)
         np.testing.assert_array_less(np.abs(following[name] - expected), bound, err_msg=name)
     return adapt_levels(levels, round_up_norms(norms), is_repeated=False)
 
