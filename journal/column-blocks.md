@@ -32,22 +32,26 @@ the close bound. It now overlaps the quota.
 
 | | 31 bits | 15 bits |
 |---|---|---|
-| Stripes precede sums | 46.1 | 26.9 |
+| **Stripes precede sums** | 46.1 | 26.9 |
 | And late senders are replaced only after half the time of the sums | 45.8 | 26.4 |
 | After the whole time | 44.5 | 27.0 |
-| **A sum that leaves after k+f announcements precedes stripes** | 44.0 | 25.0 |
+| A sum that leaves after k+f announcements precedes stripes | 44.0 | 25.0 |
 | And replacement after half the time | 42.6 | 25.7 |
 
 **Wrong guess:** that the replacements of late senders caused the tail. The last sums starved behind the stripes of their senders. The delay gains in one column and loses in the other, so it was not kept.
+
+**Sums ahead of stripes (7732bba9) were withdrawn.** `simulation.TestEquallySlowLinksCauseNoRepair` has 13 validators on 30 Mbit/s. With that order, its three rounds took 83 to 104 s in four seeds, against 69 to 75 s.
+Each half fails the test by itself: late sums ahead of spare shards cause repairs, and stripes behind them cause downloads of artifacts.
+So stripes must precede spare shards, and those the sums. Not tried: sums ahead of stripes only once every connected validator has announced its own.
 
 As real processes, the scenario misses its targets of 50 and 30 s on the shared machine. Two rounds of one run each:
 
 | | Load average | `round_s` | `close_s` | Egress, MB |
 |---|---|---|---|---|
 | 31 bits, stripes precede sums | 553 | 57.5, 52.8 | 19.8, 20.4 | 78, 75 |
-| 31 bits, final | 683 | 72.5, 62.8 | 24.3, 21.1 | 75, 75 |
+| 31 bits, late sums precede stripes | 683 | 72.5, 62.8 | 24.3, 21.1 | 75, 75 |
 | 15 bits, stripes precede sums | 366 | 33.7, 34.2 | 10.1, 10.5 | 44, 41 |
-| 15 bits, final | 385 | 32.3, 33.7 | 9.4, 9.4 | 43, 40 |
+| 15 bits, late sums precede stripes | 385 | 32.3, 33.7 | 9.4, 9.4 | 43, 40 |
 
 In the simulator at 31 bits, spare shards take 8 s of the close, and sums and stripes 5.5 s each. The link alone needs 3.4 s for the sums. Check-in took 3 to 7 s in the real runs.
 

@@ -85,9 +85,8 @@ func (manager *roleManager) routeValidatorMessage(
 		}
 	case wire.KindStripeRequest:
 		request := wire.GetHeader[protocol.StripeReference](message)
-		// Below the next round's shards, a late stripe would block its connection until they have all been sent.
-		manager.endedStripes.HandleRequest(key, request, wire.PriorityQuorum)
-		roles.aggregator.StripeServer.HandleRequest(key, request, roles.aggregator.GetStripePriority(from))
+		manager.endedStripes.HandleRequest(key, request)
+		roles.aggregator.StripeServer.HandleRequest(key, request)
 	case wire.KindStripeDigest, wire.KindStripe:
 		reference := wire.GetHeader[protocol.StripeReference](message)
 		if target, _ := manager.findAggregator(key, reference.Round); target != nil {

@@ -24,9 +24,7 @@ type StripeServer struct {
 }
 
 // HandleRequest answers a validator of the round that asks for a known stripe. server may be nil.
-func (server *StripeServer) HandleRequest(
-	from identity.PublicKey, request *protocol.StripeReference, priority wire.Priority,
-) {
+func (server *StripeServer) HandleRequest(from identity.PublicKey, request *protocol.StripeReference) {
 	if server == nil || request.Round != server.roundNumber || uint(request.Index) >= uint(len(server.contents)) {
 		return
 	}
@@ -34,22 +32,14 @@ func (server *StripeServer) HandleRequest(
 	if content != nil && validatorIndex >= 0 {
 		reference := protocol.StripeReference{Round: request.Round, Index: request.Index}
 		message := wire.NewMessage(wire.KindStripe, reference).WithBody(content)
-		// Only this source's share of all stripes has priority, because a peer can ask at will.
+		// Below the next round's shards, a late stripe would block its connection until they have all been sent. Only
+		// this source's share of all stripes has priority, because a peer can ask at will.
 		if server.servedCounts[validatorIndex]*server.committee.GetThreshold() < len(server.contents) {
 			server.servedCounts[validatorIndex]++
-			message = message.WithPriority(priority)
+			message = message.WithPriority(wire.PriorityQuorum)
 		}
 		server.host.Send(from, message)
 	}
-}
-
-// GetStripePriority returns that of the stripes for requester during the round. They yield to sums, except on the
-// connection to a validator with a slow link, where they must overtake the spare shards.
-func (aggregator *Aggregator) GetStripePriority(requester identity.ValidatorIndex) wire.Priority {
-	if aggregator.quotas.isUnmasker(int(requester)) {
-		return wire.PriorityRound
-	}
-	return wire.PriorityQuorum
 }
 
 // fetchedStripe is the answer of a source. content is nil until it has the digest that is expected from that source.

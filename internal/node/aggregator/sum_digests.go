@@ -119,10 +119,6 @@ func (aggregator *Aggregator) SendShardSum(to identity.ValidatorIndex, stripes p
 	if sent.sentCounts[to] < len(aggregator.stripes) {
 		sent.sentCounts[to] += stripes.End - stripes.First
 		message = message.WithPriority(wire.PriorityRound)
-		// Once k+f sums exist, a late one precedes spare shards, and the stripes that would otherwise starve it.
-		if aggregator.closure != nil && aggregator.HasEnoughAnnouncedSums() {
-			message = message.WithPriority(wire.PriorityQuorum)
-		}
 	}
 	aggregator.Host.Send(aggregator.State.Committee.Keys[to], message)
 }

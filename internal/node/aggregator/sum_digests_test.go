@@ -150,32 +150,3 @@ func checkStaggeredSums(t *testing.T, intervalCounts []int) {
 		t.Errorf("validator %d voted after %v, expected %v to %v", victim, elapsed, sumInterval, maxDecodingTime)
 	}
 }
-
-// Priorities are strict, so an uplink that serves stripes would otherwise delay a sum until they have all been sent.
-func TestLateSumHasAHigherPriorityThanStripes(t *testing.T) {
-	const withholder = 0
-	cluster := nodetest.NewClusterOfSize(t, 7, 1, stripedParameterCount)
-	cluster.CheckIn(cluster.Workstations...)
-	cluster.Mask(cluster.Workstations...)
-	isRequested := map[[2]int]bool{}
-	var sumPriorities, stripePriorities []wire.Priority
-	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		switch message := envelope.Message; {
-		case message.Kind == wire.KindShardSumRequest:
-			isRequested[[2]int{envelope.To, envelope.From}] = true
-		case message.Kind == wire.KindShardSum && envelope.From == withholder:
-			envelope.IsDropped = true
-		case message.Kind == wire.KindShardSum && isRequested[[2]int{envelope.From, envelope.To}]:
-			sumPriorities = append(sumPriorities, message.GetPriority())
-		case message.Kind == wire.KindStripe && cluster.Validators[envelope.From].Node.GetStatus().Round == 1:
-			stripePriorities = append(stripePriorities, message.GetPriority())
-		}
-	}
-	cluster.Upload(cluster.Workstations...)
-	cluster.RequirePublished(cluster.Workstations...)
-	if len(sumPriorities) == 0 || len(stripePriorities) == 0 ||
-		slices.Min(sumPriorities) <= slices.Max(stripePriorities) {
-		t.Errorf("requested sums have priorities %v, expected above those of the stripes, %v",
-			sumPriorities, stripePriorities)
-	}
-}
