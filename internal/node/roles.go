@@ -195,7 +195,8 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 			manager.releases.recordRoster()
 		}
 		// The failure notice precedes the dropout notice, so f+1 of them abort the round before a quorum can close it.
-		if manager.releases.isClosureLost() && !state.HasFailureNoticeOf(identity.ValidatorIndex(roles.self)) {
+		if manager.releases.isClosureLost() &&
+			!state.HasNoticeOf(identity.ValidatorIndex(roles.self), protocol.PayloadFailureNotice) {
 			roles.timer.SubmitLossNotice()
 		} else if state.Phase != protocol.PhaseSubmit || manager.releases.isRosterRecorded() {
 			roles.timer.UpdateNotice(getOwnStatus())

@@ -142,9 +142,9 @@ func (state *State) CountFailureNotices() int {
 	return len(state.noticeTimes[protocol.PayloadFailureNotice])
 }
 
-// HasFailureNoticeOf reports whether a failure notice of author is ordered in the current phase.
-func (state *State) HasFailureNoticeOf(author identity.ValidatorIndex) bool {
-	_, isOrdered := state.noticeTimes[protocol.PayloadFailureNotice][author]
+// HasNoticeOf reports whether a notice of author with kind is ordered in the current phase.
+func (state *State) HasNoticeOf(author identity.ValidatorIndex, kind protocol.PayloadKind) bool {
+	_, isOrdered := state.noticeTimes[kind][author]
 	return isOrdered
 }
 

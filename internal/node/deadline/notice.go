@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/core/peers"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -111,6 +112,10 @@ func (timer *Timer) SubmitIdleNotice() {
 
 func (timer *Timer) submitNotice(kind protocol.PayloadKind) {
 	timer.submittedKind = kind
+	// Only an author's first notice counts, so another after a restart would only add blocks.
+	if timer.state.HasNoticeOf(identity.ValidatorIndex(timer.Self), kind) {
+		return
+	}
 	notice := protocol.Notice{UnixMillis: timer.host.Now().UnixMilli()}
 	timer.ledger.Submit(kind, wire.Encode(notice))
 }

@@ -116,3 +116,30 @@ func TestRepeatedInvalidPayloadsDoNotBlockANotice(t *testing.T) {
 		})
 	}
 }
+
+// Only the first notice of an author counts, and each further one would cost two blocks.
+func TestRestartedValidatorDoesNotRepeatAnOrderedNotice(t *testing.T) {
+	const restarted = 1
+	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster.CheckIn(cluster.Workstations[1:]...)
+	distinctNotices := map[string]bool{}
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		for _, payload := range envelope.ListPayloads(protocol.PayloadRosterNotice) {
+			if payload.Author == restarted {
+				distinctNotices[string(payload.Body)] = true
+			}
+			envelope.IsDropped = envelope.IsDropped || payload.Author > restarted
+		}
+	}
+	cluster.RunFor(nodetest.PhaseTimeout + time.Second)
+	restartValidator(cluster, restarted)
+	cluster.RunFor(2 * time.Second)
+	status := cluster.Validators[restarted].Node.GetStatus()
+	if len(distinctNotices) != 1 || status.Phase != protocol.PhaseCheckIn {
+		t.Fatalf("validator %d has signed %d notices and is in phase %v, expected 1 and check_in",
+			restarted, len(distinctNotices), status.Phase)
+	}
+	cluster.Intercept = nil
+	cluster.Validators[3].Stop() // The roster then needs the notice from before the restart.
+	waitForPhase(cluster, protocol.PhaseSubmit)
+}
