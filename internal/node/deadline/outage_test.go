@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // outageKind says how the first f+1 validators leave the quorum.
@@ -224,6 +225,29 @@ func TestRestOfThePhaseRemainsAfterAnOutage(t *testing.T) {
 			cluster.RunFor(remaining - requestLead)
 			cluster.startActiveUploads()
 			cluster.RequirePublished(expected...)
+		})
+}
+
+// A deadline that passes during an outage moves, so a light gateway must not end its phase by its own clock.
+func TestLightGatewayIsDueOnlyAfterTheValidators(t *testing.T) {
+	t.Parallel()
+	const member = outageValidatorCount
+	sweepOutages(t, []outageKind{outageCrash}, 2400*time.Millisecond,
+		func(cluster *outageCluster, kind outageKind, lead, duration time.Duration) {
+			_, deadline := cluster.startUploads()
+			cluster.RunFor(deadline.Sub(cluster.GetTime()) - lead)
+			cluster.runOutage(kind, duration)
+			isDue := map[int]bool{}
+			cluster.Intercept = func(envelope *nodetest.Envelope) {
+				if envelope.Message.Kind == wire.KindPeerStatus &&
+					nodetest.Decode[peers.Status](envelope.Message.Header).IsDue {
+					isDue[envelope.From] = true
+				}
+			}
+			cluster.WaitUntil("a due phase at the member", func() bool { return isDue[member] })
+			if dueCount := len(isDue) - 1; dueCount < outageTargetCount {
+				cluster.RequireNoError(fmt.Errorf("the member is due after %d validators, expected f+1", dueCount))
+			}
 		})
 }
 

@@ -78,7 +78,7 @@ var deadlineBugs = []bug{{
 }, {
 	name: "light gateway expires alone", file: "light/timer.go",
 	original: "timer.dueAt, _ =", replacement: "if !deadline.After(now) { timer.dueAt = now }; _, _ =",
-	detectors: []string{"node/deadline.TestRestOfThePhaseRemainsAfterAnOutage"},
+	detectors: []string{"node/deadline.TestLightGatewayIsDueOnlyAfterTheValidators"},
 }, {
 	name: "timer runs without echoes", file: "node/deadline/pause.go",
 	original: "HasEchoQuorum", replacement: "HasQuorum",
