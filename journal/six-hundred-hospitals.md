@@ -17,6 +17,43 @@ took 16 core-ms, of which a fifth was TLS, and a twentieth was copying the list 
 Do `six-hundred` and `six-hundred-faulty` complete with every credit once each validator has its own machine, and what binds them and `ten-times`?
 And what do the failures of 19 validators cost on 60 machines, whose links and cores one machine cannot stand for?
 
+## Runs on 60 and 120 machines
+
+f877d766 on virtual machines of 8 cores, 1 Gbit/s, 40 ms and MTU 60,000, one run each. Sixty ran the validators with their own workstations, and 60 more the 540 members with theirs.
+**The hosts were contended:** in each round the worst machine lost 22 to 475 core-seconds to the hypervisor, and 1aee754 took twice the 3.3 s that 275925f once had.
+Every finished run passed the independent check and lost no credit.
+
+| Scenario | Upload deadline, s | Check-in + ingest + close = `round_s` | `median_round_s` | Busiest validator, core-s | Target |
+|---|---|---|---|---|---|
+| `six-hundred` | 35, unchanged | 7.6 + 47.5 + 27.8 = 82.9; 11.0 + 44.5 + 48.9 = 104.4 | 49.8; 56.1 | 136; 184 | 25 |
+| `six-hundred-faulty` | 50, unchanged | 7.2 + 67.2 + 34.4 = 108.8 | 59.5 | 179 | |
+| `ten-times`, workstations on a second machine | 25 | Not finished. Round 1's uploads took 111 s | | | 16 |
+| `standby-silent` | 12 | 10.3 + 4.6 + 5.6 = 20.5; 1.1 + 3.4 + 2.9 = 7.4 | 18.6; 6.5 | 19; 18 | 5 |
+| `full-size-silent`, whose faults are in round 2 | 30 | 8.8 + 3.7 + 2.0 = 14.4; 0.9 + 12.3 + 2.5 = 15.7 | 12.6; 5.8 | 18; 22 | 17 |
+
+What binds `six-hundred`:
+
+- **The members' machines.** Each simulated 360 workstations and 9 gateways, which is about 150 core-seconds on 8 contended cores. The median receipt took 18 to 21 s, and the last one 45 to 48 s.
+  The time from the deadline to the last receipt, 9 to 12 s, counts in both the ingest and the close.
+- **Unmasking,** which took 11 to 14 s. It is 59% of a validator's CPU time: 77 core-seconds a round, at about 10 GB/s a core. On 8 cores of these machines its roofline is 9.6 s.
+  With the shards' 5.3 s on the link and a check-in of 3 s, 25 s needs faster cores, or fewer than f+1 unmaskers for each stripe.
+- **Late validators,** which added 25 s to the second close. See below.
+
+In `standby-silent`, the failure came 0.5 s into round 1, whose close waited 3.3 s for the silent gateways because of the short deadline. Its check-in is explained below.
+
+`full-size` with an upload deadline of 6 s, alternating on the same 60 machines:
+
+| | 1aee754 | f877d766 |
+|---|---|---|
+| `round_s` of round 1 | 7.7; 6.5; 16.8 | 13.9; 10.1; 16.1 |
+| Round 2 | 6.8; 6.3; 7.0 | 7.1; 7.6; 8.2 |
+| Its median receipt, s | 1.72; 1.84; 1.77 | 1.81; 1.85; 1.87 |
+| Its busiest validator, core-s | 11.1; 11.7; 11.0 | 12.2; 12.9; 13.2 |
+| Its workstations, core-s | 323; 329; 318 | 363; 372; 376 |
+
+The median of round 2 is 12% longer, and the workstations and the busiest validator use 15 and 16% more CPU time. The connectivity rule adds up to 27% to the masks, which fits
+those figures, but no run isolated it. Round 1 follows the stolen time of the worst machine.
+
 ## Late validators, check-in and uploads on f877d766
 
 ### Validators that fell 60 s behind
