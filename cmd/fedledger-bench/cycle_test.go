@@ -11,14 +11,16 @@ import (
 	"tavora.example/fedledger/internal/testing/bench/report"
 )
 
-// Hospital 4 is a member whose link takes a second for the model. The validator of hospital 3 is dead.
+// Hospital 4 is a member whose link takes a second for the packed aggregate, from which its gateway derives the model.
+// The validator of hospital 3 is dead.
 func TestCycleIncludesTheDownloadOverTheSlowestLink(t *testing.T) {
 	t.Parallel()
 	const workstationsPerHospital, linkSeconds = 3, 1.0
-	path := writeScenario(t, `"hospitals":[3,3,3,3,3],"validator_count":4,"rounds":2,"parameters":250000,
-		"expect":{"outcomes":["published","published"]},"links":[{"hospitals":[4],"mbit_s":8,"queue_s":0.01}],
-		"validator_faults":[{"kind":"kill","validators":[3],"round":2,"phase":"check_in","delay_s":0}]`)
-	for _, processCount := range []string{"1", "2"} {
+	// After a kill in round 2, a request to the dead validator can time out, which alone would satisfy the lower bound.
+	for processCount, killRound := range map[string]string{"1": "2", "2": "1"} {
+		path := writeScenario(t, `"hospitals":[3,3,3,3,3],"validator_count":4,"rounds":2,"parameters":250000,
+			"expect":{"outcomes":["published","published"]},"links":[{"hospitals":[4],"mbit_s":3,"queue_s":0.01}],
+			"validator_faults":[{"kind":"kill","validators":[3],"round":`+killRound+`,"phase":"check_in","delay_s":0}]`)
 		directory := t.TempDir()
 		requireSuccess(t, "run", path, "--output", directory, "--processes", processCount)
 		rounds := readReport(t, directory).Rounds
