@@ -34,3 +34,27 @@ One run each. Both passed the independent check and credited all 500 workstation
 - The ingest is bound twice. A 30 Mbit/s member needs 59 and 119 s at 90% of its link, after it has masked and summed. The 300 Mbit/s validators need 66 and 132 s for all shards.
 - **The download is shorter than a real one.** The scenario's values have 5 or 6 bits, so their sum needs about 10 bits a parameter. Real aggregates need about 13, which would add about 12 s.
 - A member's 2.8 GB were its reserve of six vectors. It now reserves five.
+
+## The whole scenario
+
+a113fb96, with both rounds and the deadline of 480 s, on a new set of machines. One run each; the only change in the first is the setting. Both credited all 990 updates.
+The worst machine lost 234 to 539 core-seconds of a round to the hypervisor.
+
+| | `update_bits=15` | Default |
+|---|---|---|
+| Round 1: check-in + ingest + close, s | 1.4 + 64.5 + 7.8 | 1.4 + 127.4 + 10.3 |
+| Round 2, with three kills and 10 dropouts | 0.9 + 68.1 + 5.4 | 1.0 + 132.4 + 6.3 |
+| `model_download_s` | 39.2 | 39.8 |
+| **`cycle_s`** | **113.5** | **179.4** |
+| Batches | 120; 116 | 120; 117 |
+| Validator: memory, GB; disk, GB; core-seconds | 2.2; 3.5; 96 | 4.3; 5.6; 150 |
+| Member's gateway: memory, GB | 2.0 | 2.8 |
+
+- The ingest is 15 and 11% above the slowest member's time on its link.
+- The dropouts make round 2 wait for its deadline, so its sum is decoded in idle time. The first runs show the close without that.
+- A member still uses 2.8 GB with a reserve of five vectors, so the guess above was at best half of the cause.
+
+## `foundation-tenth` on one machine
+
+It now fits with the default heap settings, because a process's reserve shrinks with its link below 100 Mbit/s. A copy with one round, the three kills and no dropouts
+took 75 GB at a113fb96. Its `cycle_s` was 184.6 s (1.9 + 130.8 + 8.6 + 43.3) with default settings, in one run on an otherwise nearly idle machine. It passed the independent check.

@@ -89,3 +89,22 @@ With 13 hospitals on 20 Mbit/s and 3 million parameters, one run of three rounds
 | Three times that | 21, 22, 25 |
 | Half | 31, 22, 20 |
 | None | 23, 29, 22 |
+
+## On an idle machine
+
+c7a07a62 on 32 idle cores, three runs of two rounds each. All passed the independent check. That commit still sends late sums ahead of stripes, which 2503d808 reverts.
+
+| Scenario | `round_s` of each round |
+|---|---|
+| `large-model-links`, 1aee754, alternating with the next row | 82.3, 63.3; 61.0, 63.3; 56.0, 75.6 |
+| `large-model-links` | 45.2, 43.6; 45.0, 43.8; 44.3, 44.4 |
+| The same, 15 bits | 25.4, 24.3; 25.2, 24.7; 26.4, 24.7 |
+| `members-bytes`, 15 bits | 24.1, 25.8; 24.6, 25.8; 24.3, 25.4 |
+| `uneven-links`, 15 bits | 6.1, 6.0; 6.1, 5.9; 6.0, 6.1 |
+| `members-count` | 11.5, 10.3; 9.6, 9.0; 11.0, 10.3, with 300 to 303 batches and 6.7 to 7.8 core-seconds |
+| `silent-links`, whose faults are in round 2 | 2.9, 10.9; 2.8, 10.9; 3.0, 10.8 |
+| `silent-links-standby`, likewise | 3.0, 4.0; 2.9, 3.5; 3.1, 3.6 |
+| `large-model-memory`, 15 bits, a copy with an upload deadline of 25 s instead of 50 | 18.8, 22.7; 19.3, 30.1; 16.4, 24.9 |
+
+The last copy's first rounds had 7 batches, 1.5 GB and a close of 2.5 to 3.8 s. Its second rounds reached the cutoff while the runner was still masking, and sealed 9 to 13 batches.
+A validator then used 2.2 to 2.7 GB, and the close took 2.9 to 5.6 s. So **the target of 2 GB holds only with one batch for each hospital.**
