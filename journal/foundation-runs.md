@@ -37,7 +37,7 @@ One run each. Both passed the independent check and credited all 500 workstation
 
 ## The whole scenario
 
-a113fb96, with both rounds and the deadline of 480 s, on a new set of machines. One run each; the only change in the first is the setting. Both credited all 990 updates.
+a113fb96, with both rounds and the deadline of 480 s, on a new set of machines. One run each; the only change in the first is the setting. Both passed the independent check, and credited all 990 updates.
 The worst machine lost 234 to 539 core-seconds of a round to the hypervisor.
 
 | | `update_bits=15` | Default |
