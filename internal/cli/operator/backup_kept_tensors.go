@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -94,36 +93,14 @@ func (archive *backupArchive) readSharedModel() ([]byte, error) {
 }
 
 // loadBlobList finds the files of the blobs in the archive, or beside it.
-func (archive *backupArchive) loadBlobList() error {
-	archive.blobs = map[string]io.ReaderAt{}
-	for _, file := range archive.File {
-		name, isBlob := store.ParseBlobPath(strings.TrimPrefix(file.Name, dataPrefix))
-		if isBlob && file.Method == zip.Store {
-			offset, err := file.DataOffset()
-			if err != nil {
-				return err
-			}
-			archive.blobs[name] = io.NewSectionReader(archive.plaintext, offset, int64(file.CompressedSize64))
-		}
-	}
-	list, err := fs.ReadFile(archive, keptListName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+func (archive *backupArchive) loadBlobList() (err error) {
+	archive.keptCopyNames, err = archive.readCopyNames(keptListName)
+	if err != nil {
 		return err
 	}
-	err = json.Unmarshal(list, &archive.keptCopyNames)
-	if name := archive.keptCopyNames[initialModelFileName]; filepath.IsLocal(name) {
-		archive.modelCopyName = name
-	}
+	archive.modelCopyName = archive.keptCopyNames[initialModelFileName]
 	delete(archive.keptCopyNames, initialModelFileName)
-	for blobPath, copyName := range archive.keptCopyNames {
-		name, isBlob := store.ParseBlobPath(blobPath)
-		if !isBlob || !filepath.IsLocal(blobPath) || !filepath.IsLocal(copyName) {
-			return fmt.Errorf("%s maps %q to %q, expected names of blobs", keptListName, blobPath, copyName)
-		}
-		archive.blobs[name] = archive.openSharedCopy(copyName)
-	}
+	archive.blobs, err = archive.indexFiles(dataPrefix, archive.keptCopyNames, store.ParseBlobPath)
 	return err
 }
 
@@ -149,12 +126,7 @@ func (archive *backupArchive) visitKeptCopies(visit func(blobPath, name string, 
 
 func (archive *backupArchive) restoreKeptCopies(directory, dataDirectory string) error {
 	return archive.visitKeptCopies(func(blobPath, _ string, content []byte) error {
-		target := filepath.Join(dataDirectory, blobPath)
-		err := durable.CreateSubdirectory(directory, filepath.Dir(target), 0o700)
-		if err != nil {
-			return err
-		}
-		return durable.ReplaceFile(target, content, 0o600)
+		return restoreFile(directory, filepath.Join(dataDirectory, blobPath), content)
 	})
 }
 

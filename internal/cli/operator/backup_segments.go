@@ -1,10 +1,7 @@
 package operator
 
 import (
-	"archive/zip"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -14,75 +11,19 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog/segment"
-	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/store"
 )
 
 // loadSegmentList finds the segments in the archive, or beside it.
 func (archive *backupArchive) loadSegmentList() error {
-	archive.segments = map[string]io.ReaderAt{}
-	for _, file := range archive.File {
-		if name, isSegment := strings.CutPrefix(file.Name, segmentPrefix); isSegment && file.Method == zip.Store {
-			offset, err := file.DataOffset()
-			if err != nil {
-				return err
-			}
-			archive.segments[name] = io.NewSectionReader(archive.plaintext, offset, int64(file.CompressedSize64))
-		}
-	}
-	list, err := fs.ReadFile(archive, segmentListName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	copyNames, err := archive.readCopyNames(segmentListName)
+	if err != nil {
 		return err
 	}
-	var copyNames map[string]string
-	err = json.Unmarshal(list, &copyNames)
-	for name, copyName := range copyNames {
-		if _, isValid := segment.ParseName(name); !isValid || !filepath.IsLocal(copyName) {
-			return fmt.Errorf("%s maps %q to %q, expected names of segments", segmentListName, name, copyName)
-		}
-		archive.segments[name] = archive.openSharedCopy(copyName)
-	}
+	archive.segments, err = archive.indexFiles(segmentPrefix, copyNames, func(name string) (string, bool) {
+		return name, true // restoreSegments counts a segment with a damaged name as lost.
+	})
 	return err
-}
-
-// sharedCopy reads a file that the archives of an incremental backup share, without holding a descriptor.
-type sharedCopy struct {
-	archive *backupArchive
-	path    string
-}
-
-func (archive *backupArchive) openSharedCopy(name string) sharedCopy {
-	return sharedCopy{archive, filepath.Join(filepath.Dir(archive.file.Name()), store.SegmentDirectoryName, name)}
-}
-
-func (source sharedCopy) readAll() ([]byte, error) {
-	file, err := os.Stat(source.path)
-	if err != nil {
-		return nil, err
-	}
-	// The plaintext is no longer than the file.
-	content := make([]byte, file.Size())
-	length, err := source.ReadAt(content, 0)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return content[:length], err
-}
-
-// ReadAt implements io.ReaderAt.
-func (source sharedCopy) ReadAt(buffer []byte, offset int64) (int, error) {
-	file, err := os.Open(source.path)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = file.Close() }()
-	plaintext, err := source.archive.keyring.Decrypt(file)
-	if err != nil {
-		return 0, err
-	}
-	return plaintext.ReadAt(buffer, offset)
 }
 
 // restoreSegments omits and counts the segments that are absent or damaged. Peers can supply those, so they must not
@@ -98,11 +39,7 @@ func (archive *backupArchive) restoreSegments(directory, dataDirectory string) (
 			continue
 		}
 		path := filepath.Join(dataDirectory, store.SegmentDirectoryName, segment.FormatName(start))
-		err = durable.CreateSubdirectory(directory, filepath.Dir(path), 0o700)
-		if err == nil {
-			err = durable.ReplaceFile(path, content, 0o600)
-		}
-		if err != nil {
+		if err := restoreFile(directory, path, content); err != nil {
 			return 0, err
 		}
 	}
