@@ -57,14 +57,16 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 	flags.StringVar(&own.OutputPath, "output", "", "with --model: write the trained model to this file")
 	flags.DurationVar(&own.Timeout, "training-timeout", 30*time.Minute,
 		"with --model: the time that a round allows for training")
+	configuration := flags.StringArray("configuration", nil,
+		"with --model: a value for all trainers, as `KEY=VALUE` (repeatable)")
 	loadModel := addManifestFlags(command)
 	command.Args = func(command *cobra.Command, arguments []string) error {
-		hasModelFlag := slices.ContainsFunc([]string{"output", "tensor", "training-timeout"}, flags.Changed)
+		hasModelFlag := slices.ContainsFunc([]string{"output", "tensor", "training-timeout", "configuration"}, flags.Changed)
 		switch {
 		case len(arguments) > 0 && command.ArgsLenAtDash() != 0:
 			return fmt.Errorf("unexpected argument %q: the trainer's command must follow --", arguments[0])
 		case *modelPath == "" && (len(arguments) > 0 || hasModelFlag):
-			return errors.New("a command, --output, --tensor and --training-timeout need --model")
+			return errors.New("a command, --output, --tensor, --training-timeout and --configuration need --model")
 		case *modelPath == "" && options.Settings["privacy"] == string(membership.PrivacyDifferential):
 			return errors.New("privacy=differential needs --model, as in examples/private_patients")
 		case *modelPath != "" && options.HasMaliciousWorkstation:
@@ -97,6 +99,9 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 		}
 		if own.Manifest, own.Model, err = loadModel(*modelPath, nil); err != nil {
 			return err
+		}
+		if options.Configuration, err = parseAssignments(*configuration); err != nil {
+			return fmt.Errorf("--configuration: %w", err)
 		}
 		own.Command = arguments
 		return demo.RunOwnModel(command.Context(), options, own, command.OutOrStdout())

@@ -41,6 +41,8 @@ type Options struct {
 	HasTakeover bool
 	// Settings overrides the ledger's settings by name.
 	Settings map[string]string
+	// Configuration is what trainers receive.
+	Configuration membership.Configuration
 }
 
 // overrideSettings requires options that passed Validate.
@@ -165,6 +167,7 @@ func describeConsortium(options Options, task task, addresses []string) localclu
 	consortium := localcluster.Consortium{
 		Name:           "demo",
 		Settings:       options.overrideSettings(settings),
+		Configuration:  options.Configuration,
 		Manifest:       task.manifest,
 		Model:          task.initialModel,
 		MaxSampleCount: task.maxSampleCount,

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/agent"
@@ -22,7 +24,7 @@ import (
 
 const (
 	recordPollInterval = 50 * time.Millisecond
-	ownModelRowFormat  = "round %d: %d updates from %d samples, %.1f s, next model %.12s\n"
+	ownModelRowFormat  = "round %d: %d updates from %d samples, %.1f s, next model %.12s%s\n"
 )
 
 // OwnModel describes a demo of the user's model and trainer.
@@ -74,13 +76,25 @@ func RunOwnModel(ctx context.Context, options Options, own OwnModel, output io.W
 				continue
 			}
 			fmt.Fprintf(output, ownModelRowFormat, round+1, result.ContributionCount, result.SampleCount,
-				time.Since(startedAt).Seconds(), result.ModelDigest)
+				time.Since(startedAt).Seconds(), result.ModelDigest, describeMetrics(result.Evaluation))
 		}
 		if own.OutputPath == "" {
 			return nil
 		}
 		return saveModel(ctx, layout, lastRound+1, own.OutputPath)
 	})
+}
+
+// describeMetrics returns "" if evaluation is nil.
+func describeMetrics(evaluation *workstation.Evaluation) string {
+	if evaluation == nil {
+		return ""
+	}
+	text := "; before training:"
+	for _, name := range slices.Sorted(maps.Keys(evaluation.Metrics)) {
+		text += fmt.Sprintf(" %s=%.4g", name, evaluation.Metrics[name])
+	}
+	return text
 }
 
 func (own OwnModel) startAgent(

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,7 +18,7 @@ func writeOwnModel(t *testing.T, path string, sampleCount int, value float64) {
 	tensor.DType.EncodeFloats(tensor.Data, []float64{value})
 	content, err := safetensors.Encode(&safetensors.File{
 		Tensors:  []safetensors.Tensor{tensor},
-		Metadata: map[string]string{agent.SampleCountKey: fmt.Sprint(sampleCount)},
+		Metadata: map[string]string{agent.SampleCountKey: fmt.Sprint(sampleCount), "fedledger.metric.accuracy": "0.75"},
 	})
 	if err == nil {
 		err = os.WriteFile(path, content, 0o600)
@@ -35,11 +36,12 @@ func TestOwnModelIsWeightedBySampleCount(t *testing.T) {
 		writeOwnModel(t, filepath.Join(directory, fmt.Sprint(index)), sampleCount, float64(index))
 	}
 	command := newDemoCommand(t, t.TempDir(), "--model", "0", "--rounds", "1", "--output", "trained",
-		"--set", "norm_limit=4", "--", "sh", "-c",
-		`cp "$FEDLEDGER_PARTITION_INDEX" "$FEDLEDGER_OUTPUT"`)
+		"--set", "norm_limit=4", "--set", "metrics=accuracy:0:1", "--configuration", "rate=0.5", "--", "sh", "-c",
+		`test "$FEDLEDGER_CONFIGURATION" = '{"rate":0.5}' && cp "$FEDLEDGER_PARTITION_INDEX" "$FEDLEDGER_OUTPUT"`)
 	command.Dir = directory
 	output, err := command.CombinedOutput()
-	if err != nil || !strings.Contains(string(output), "round 1: 4 updates from 104 samples") {
+	if err != nil || !strings.Contains(string(output), "round 1: 4 updates from 104 samples") ||
+		!regexp.MustCompile(`before training: accuracy=0.7(5|49)`).Match(output) {
 		t.Fatalf("demo: %v\n%s", err, output)
 	}
 	content, _ := os.ReadFile(filepath.Join(directory, "trained"))

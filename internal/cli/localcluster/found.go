@@ -23,6 +23,8 @@ type Consortium struct {
 	Hospitals []Hospital
 	Settings  membership.Settings
 	Manifest  *model.Manifest
+	// Configuration is what trainers receive.
+	Configuration membership.Configuration
 	// Model is the first model's safetensors file.
 	Model []byte
 	// MaxSampleCount applies to every workstation.
@@ -64,12 +66,13 @@ func Found(layout Layout, consortium Consortium) (*membership.Genesis, error) {
 	}
 	consortium.Settings.MaxSampleCount = max(consortium.Settings.MaxSampleCount, int(consortium.MaxSampleCount))
 	draft, err := founding.AssembleDraft(founding.Terms{
-		Name:      consortium.Name,
-		FoundedAt: time.Now(),
-		Settings:  consortium.Settings,
-		Manifest:  consortium.Manifest,
-		Model:     consortium.Model,
-		Auditors:  []membership.Auditor{{Name: "auditor", Key: auditorKey.GetPublicKey()}},
+		Name:          consortium.Name,
+		FoundedAt:     time.Now(),
+		Settings:      consortium.Settings,
+		Configuration: consortium.Configuration,
+		Manifest:      consortium.Manifest,
+		Model:         consortium.Model,
+		Auditors:      []membership.Auditor{{Name: "auditor", Key: auditorKey.GetPublicKey()}},
 	}, requests)
 	if err != nil {
 		return nil, err
