@@ -57,6 +57,8 @@ type turn struct {
 	round  *workstation.Round
 	// releaseMemory returns the turn's share of the memory limit. It may be called repeatedly.
 	releaseMemory func()
+	// checkedInAt and maskedAt are in Unix seconds, and set only without a fault.
+	checkedInAt, maskedAt float64
 }
 
 // runRounds starts each round as soon as it opens, even while a call of the previous one still awaits its outcome.
@@ -115,7 +117,11 @@ func (current *turn) checkIn(ctx context.Context) (err error) {
 	if current.fault == scenario.Replay {
 		current.runInBackground(ctx, current.replayMessages)
 	}
-	return current.round.CheckIn(roundContext, scenario.SampleCount)
+	err = current.round.CheckIn(roundContext, scenario.SampleCount)
+	if current.fault == scenario.NoFault {
+		current.checkedInAt = record.GetUnixSeconds(time.Now())
+	}
+	return err
 }
 
 // prepareUpdate waits for the roster, the update's arrival time and the memory limit. The caller releases the update.
@@ -151,6 +157,9 @@ func (current *turn) submit(ctx context.Context) (*workstation.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
+	if current.fault == scenario.NoFault {
+		current.maskedAt = record.GetUnixSeconds(time.Now())
+	}
 	if current.fault == scenario.NoFault || current.fault == scenario.GarbageUpdate {
 		defer update.Release()
 		return update.Submit(ctx)
@@ -177,6 +186,7 @@ func (current *turn) finish(receipt *workstation.Receipt, err error) {
 	switch {
 	case receipt != nil:
 		event.Outcome, event.Entry, event.Proof = record.OutcomeFinalized, receipt.Entry, receipt.Proof
+		event.CheckedInAt, event.MaskedAt = current.checkedInAt, current.maskedAt
 		event.VerifiedAt = record.GetUnixSeconds(time.Now())
 		if current.number == current.fleet.Scenario.RoundCount {
 			current.fleet.downloaders[current.Hospital].offer(current.member)

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tavora.example/fedledger/internal/testing/bench/record"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 	"tavora.example/fedledger/internal/testing/bench/shaping"
 )
@@ -29,4 +30,18 @@ func (injector *Injector) getTopology() shaping.Topology {
 		topology.Links = append(topology.Links, injector.Scenario.FindLink(index))
 	}
 	return topology
+}
+
+// GetLinkTimes returns the use so far of the emulated links of this machine's hospitals. The receiver may be nil.
+func (injector *Injector) GetLinkTimes() map[int]record.LinkTimes {
+	if injector == nil || len(injector.Scenario.Links) == 0 {
+		return nil
+	}
+	times := map[int]record.LinkTimes{}
+	for _, hospital := range injector.Hospitals {
+		gate := injector.GetGate(hospital)
+		sending, receiving := gate.Network.GetBusyTimes(gate.Address)
+		times[hospital] = record.LinkTimes{Sending: sending.Seconds(), Receiving: receiving.Seconds()}
+	}
+	return times
 }

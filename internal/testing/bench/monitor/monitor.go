@@ -57,7 +57,6 @@ type Target struct {
 type Monitor struct {
 	watchers []*watcher
 	runner   *meter
-	steal    *stealMeter
 
 	mutex sync.Mutex
 	// changed is closed and replaced on each status and outage.
@@ -73,7 +72,7 @@ func New(targets []Target, startedAt time.Time) *Monitor {
 	first := Position{1, protocol.PhaseCheckIn}
 	monitor := &Monitor{
 		runner: newMeter(os.Getpid, ""), changed: make(chan struct{}), position: first, advancedAt: startedAt,
-		phaseStarts: map[Position]time.Time{first: startedAt}, peakMemory: map[int]int64{}, steal: newStealMeter(),
+		phaseStarts: map[Position]time.Time{first: startedAt}, peakMemory: map[int]int64{},
 	}
 	for _, target := range targets {
 		monitor.watchers = append(monitor.watchers, newWatcher(monitor, target))
@@ -94,7 +93,6 @@ func (monitor *Monitor) Run(ctx context.Context) {
 			monitor.runner.finishRound(runnerRound)
 			runnerRound = position.Round
 		}
-		monitor.steal.sample(runnerRound)
 		totalBytes := monitor.runner.sample(runnerRound)
 		for _, watcher := range monitor.watchers {
 			totalBytes += watcher.meter.sample(watcher.getAccountingRound())
@@ -110,7 +108,6 @@ func (monitor *Monitor) FillPart(part *record.Part, roundCount int) {
 	}
 	part.Runner = monitor.runner.usage
 	part.PeakMemoryBytes = monitor.peakMemory
-	part.StealSeconds = monitor.steal.secondsByRound
 	for _, watcher := range monitor.watchers {
 		if !watcher.IsReference {
 			part.Validators = append(part.Validators, &record.Validator{

@@ -34,9 +34,10 @@ type Part struct {
 	Runner map[int]*Usage `json:"runner"`
 	// PeakMemoryBytes holds the largest resident size of the runner and its validators together, by round.
 	PeakMemoryBytes map[int]int64 `json:"peak_memory_bytes"`
-	// StealSeconds holds the time in which the machine's cores waited for the hypervisor, by round.
-	StealSeconds map[int]float64 `json:"steal_s"`
-	Exports      []Export        `json:"exports"`
+	// Hospitals are those that ran on the machine, and Loads are its counters during the run.
+	Hospitals []int        `json:"hospitals"`
+	Loads     []LoadSample `json:"loads"`
+	Exports   []Export     `json:"exports"`
 	// Failure is the reason why the machine did not finish the run, or empty.
 	Failure string `json:"failure,omitempty"`
 }
@@ -64,6 +65,9 @@ type Event struct {
 	Outcome     string `json:"outcome"`
 	Entry       string `json:"entry,omitempty"`
 	Proof       string `json:"proof,omitempty"`
+	// CheckedInAt and MaskedAt are the Unix seconds at which the check-in and the masking ended.
+	CheckedInAt float64 `json:"checked_in_at,omitempty"`
+	MaskedAt    float64 `json:"masked_at,omitempty"`
 	// VerifiedAt and ModelVerifiedAt are the Unix seconds at which the receipt and the next model were verified.
 	VerifiedAt      float64 `json:"verified_at,omitempty"`
 	ModelVerifiedAt float64 `json:"model_verified_at,omitempty"`

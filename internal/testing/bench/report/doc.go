@@ -6,8 +6,9 @@
 //   - genesis.json, validator_keys.txt: The genesis file, and each validator's signed-note verifier key.
 //   - validators/INDEX/: checkpoint, entries.jsonl and aggregate-ROUND.bin, from the public API of each validator
 //     that is up at the end and never lied.
-//   - history.jsonl: Each workstation's outcome in each round, with entry, proof, ready_at and verified_at if it is
-//     finalized, and otherwise with settled_outcome behind a firewall. In the last round, each hospital's first
+//   - history.jsonl: Each workstation's outcome in each round, with entry, proof, ready_at, checked_in_at,
+//     masked_at and verified_at if it is finalized, and
+//     otherwise with settled_outcome behind a firewall. In the last round, each hospital's first
 //     workstation with a receipt also has model_verified_at.
 //   - report.json: value_bits (the most, from 2 to 11, that keep each update within its norm budget), the machines,
 //     the commit, each fault's period and action counts, and rounds.
@@ -44,6 +45,8 @@
 //     {"mask_layer_count": 2, "investigation_interval": 1} investigates every round.
 //   - timeline, hospitals: The earliest, median and latest time of each event on healthy validators, from the
 //     opening; those times for each hospital, members included.
+//   - phases: When half, 90% and all of the hospitals reached each event, and how long their cores, links and disks
+//     were in use since their previous event, from samples every 100 ms. See Phase and Utilization.
 //   - waits: For each step, the longest wait that a healthy validator reports, and the hospital that caused it.
 //   - max_validator_cpu_s, runner_cpu_s, total_cpu_s: A validator's work counts toward a round until it serves the
 //     result. The total includes the runner, but not partition proxies.

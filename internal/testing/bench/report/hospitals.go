@@ -1,22 +1,34 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 
 	"tavora.example/fedledger/internal/testing/bench/record"
 )
 
 // HospitalTimes holds the seconds from a round's opening to one hospital's events, by the names of the timeline.
-// "receipt" is the latest receipt of its workstations without a fault, and "model" is its model_verified_at.
+// "checked_in", "masked" and "receipt" are the latest of its workstations without a fault, and
+// "model" is its model_verified_at.
 type HospitalTimes map[string]float64
 
-const receiptEvent = "receipt"
+const (
+	checkedInEvent = "checked_in"
+	maskedEvent    = "masked"
+	receiptEvent   = "receipt"
+)
 
 func (run *mergedRun) buildHospitalTimes(round int, times *roundTimes, lastReceipts map[int]float64) []HospitalTimes {
 	hospitals := make([]HospitalTimes, len(run.scenario.Hospitals))
 	for hospital := range hospitals {
 		hospitals[hospital] = HospitalTimes{}
+	}
+	for _, workstation := range run.workstations {
+		line, offsets := run.history[credit{round, workstation.Index}], hospitals[workstation.Hospital]
+		for event, instant := range map[string]float64{checkedInEvent: line.CheckedInAt, maskedEvent: line.MaskedAt} {
+			if instant > 0 {
+				offsets[event] = max(offsets[event], instant-record.GetUnixSeconds(times.openedAt))
+			}
+		}
 	}
 	for hospital, verifiedAt := range lastReceipts {
 		hospitals[hospital][receiptEvent] = verifiedAt - record.GetUnixSeconds(times.openedAt)
@@ -29,18 +41,4 @@ func (run *mergedRun) buildHospitalTimes(round int, times *roundTimes, lastRecei
 		}
 	}
 	return hospitals
-}
-
-// findSlowestHospitals returns the count hospitals with the latest event, the latest first. Only a receipt counts for
-// a hospital whose validator has a fault.
-func (round *Round) findSlowestHospitals(event string, count int) (hospitals []int) {
-	for hospital := range round.Hospitals {
-		if event == receiptEvent || !slices.Contains(round.FaultyValidators, hospital) {
-			hospitals = append(hospitals, hospital)
-		}
-	}
-	slices.SortStableFunc(hospitals, func(first, second int) int {
-		return cmp.Compare(round.Hospitals[second][event], round.Hospitals[first][event])
-	})
-	return hospitals[:min(count, len(hospitals))]
 }

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -53,6 +52,7 @@ type Round struct {
 	ReceiptP50Seconds  float64         `json:"receipt_p50_s"`
 	ReceiptP99Seconds  float64         `json:"receipt_p99_s"`
 	Timeline           []Milestone     `json:"timeline"`
+	Phases             []Phase         `json:"phases"`
 	Hospitals          []HospitalTimes `json:"hospitals"`
 	Waits              []protocol.Wait `json:"waits,omitempty"`
 	// StealSeconds has the order of Report.Machines.
@@ -142,13 +142,14 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	for _, statistics := range times.healthy {
 		round.ViewChangeCount = max(round.ViewChangeCount, statistics.ViewChangeCount)
 	}
-	run.addUsage(&round)
+	run.addUsage(&round, times)
 	run.addInvestigation(&round, times)
 	run.addMembers(&round, times)
 	run.addStandbys(&round, times)
 	if number == run.scenario.RoundCount && round.Outcome == auditlog.OutcomePublished {
 		run.addCycle(&round, times)
 	}
+	round.Phases = run.buildPhases(&round, record.GetUnixSeconds(times.openedAt))
 	return round, nil
 }
 
@@ -162,7 +163,7 @@ func (round *Round) setDurations(times *roundTimes, lastReadyAt float64, lastRec
 		times.computeCloseSeconds(round.DropoutCount, lastVerifiedAt, 50)
 }
 
-func (run *mergedRun) addUsage(round *Round) {
+func (run *mergedRun) addUsage(round *Round, times *roundTimes) {
 	for _, validator := range run.validators {
 		if usage := validator.Usage[round.Round]; usage != nil {
 			round.TotalCPUSeconds += usage.CPUSeconds
@@ -174,7 +175,9 @@ func (run *mergedRun) addUsage(round *Round) {
 		}
 	}
 	for _, part := range run.parts {
-		round.StealSeconds = append(round.StealSeconds, part.StealSeconds[round.Round])
+		used := measureUtilization(run.scenario, part, 0,
+			record.GetUnixSeconds(times.openedAt), record.GetUnixSeconds(times.endedAt))
+		round.StealSeconds = append(round.StealSeconds, used.Steal*float64(part.Machine.CoreCount))
 		round.PeakMemoryBytes = max(round.PeakMemoryBytes, part.PeakMemoryBytes[round.Round])
 		if usage := part.Runner[round.Round]; usage != nil {
 			round.TotalCPUSeconds += usage.CPUSeconds
@@ -223,11 +226,7 @@ func (report *Report) PrintSummary(output io.Writer) {
 			toMegabytes(round.MaxRunnerRSSBytes), toMegabytes(round.MaxValidatorRSSBytes),
 			toMegabytes(round.MaxValidatorDiskBytes),
 			toMegabytes(round.MaxEgressBytes), toMegabytes(round.OrderedBytes))
-		printLine("  %-14s %9s %9s %9s  %s", "event (s)", "earliest", "median", "latest", "slowest hospitals")
-		for _, milestone := range slices.SortedStableFunc(slices.Values(round.Timeline), compareMilestones) {
-			printLine("  %-14s %9.3f %9.3f %9.3f  %v", milestone.Event, milestone.Earliest, milestone.Median,
-				milestone.Latest, round.findSlowestHospitals(milestone.Event, 3))
-		}
+		printPhases(output, round.Phases)
 	}
 	for _, faults := range report.Faults {
 		for kind, counts := range faults.Actions {
@@ -235,5 +234,3 @@ func (report *Report) PrintSummary(output io.Writer) {
 		}
 	}
 }
-
-func compareMilestones(first, second Milestone) int { return cmp.Compare(first.Median, second.Median) }

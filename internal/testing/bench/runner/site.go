@@ -120,7 +120,11 @@ func (site *site) waitForExternalValidators(ctx context.Context) error {
 func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) *record.Part {
 	part := &record.Part{
 		Ledger: site.plan.genesis.ComputeLedgerID(), Machine: record.DescribeMachine(), StartedAt: time.Now(),
+		Hospitals: site.hospitals,
 	}
+	loadContext, stopSampling := context.WithCancel(ctx)
+	loads := make(chan []record.LoadSample, 1)
+	go func() { loads <- monitor.SampleLoad(loadContext, site.injector.GetLinkTimes) }()
 	progress := monitor.New(site.listTargets(), part.StartedAt)
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	var monitoring sync.WaitGroup
@@ -137,6 +141,8 @@ func (site *site) recordRounds(ctx context.Context, workstations *fleet.Fleet) *
 		downloads.waitForHealthyHospitals(ctx, part)
 	}
 	downloads.stop()
+	stopSampling()
+	part.Loads = <-loads
 	workstations.AddModelTimes(part.Events)
 	ctx, cancel := context.WithTimeout(ctx, site.plan.computeStallTimeout())
 	defer cancel()

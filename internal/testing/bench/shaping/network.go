@@ -32,6 +32,8 @@ type queue struct {
 	link *scenario.Link
 	// drainedAt is when all queued bytes will have left, in Unix nanoseconds.
 	drainedAt *atomic.Int64
+	// totalSendTime is the time in nanoseconds that all bytes so far need.
+	totalSendTime *atomic.Int64
 }
 
 // Open maps the shared state, for the lifetime of the process.
@@ -41,8 +43,8 @@ func Open(topology Topology) (_ *Network, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	queueCount := 2 * len(topology.Links)
-	sizeBytes := queueCount * int(unsafe.Sizeof(atomic.Int64{}))
+	counterCount := 4 * len(topology.Links)
+	sizeBytes := counterCount * int(unsafe.Sizeof(atomic.Int64{}))
 	err = file.Truncate(int64(sizeBytes))
 	if err != nil {
 		return nil, err
@@ -51,14 +53,14 @@ func Open(topology Topology) (_ *Network, err error) {
 	if err != nil {
 		return nil, err
 	}
-	times := unsafe.Slice((*atomic.Int64)(unsafe.Pointer(&memory[0])), queueCount)
+	times := unsafe.Slice((*atomic.Int64)(unsafe.Pointer(&memory[0])), counterCount)
 	network := &Network{uplinks: map[string]*queue{}, downlinks: map[string]*queue{}}
 	for index, link := range topology.Links {
 		if link == nil {
 			continue
 		}
-		uplink := &queue{link, &times[2*index]}
-		downlink := &queue{link, &times[2*index+1]}
+		uplink := &queue{link, &times[4*index], &times[4*index+1]}
+		downlink := &queue{link, &times[4*index+2], &times[4*index+3]}
 		for _, address := range topology.Addresses[index] {
 			network.uplinks[address] = uplink
 			network.downlinks[address] = downlink
@@ -80,6 +82,18 @@ func (network *Network) GetRoute(from, to string) (route Route) {
 	return route
 }
 
+// GetBusyTimes returns how long each direction of the link of address has carried data, or 0 if it is unlimited.
+func (network *Network) GetBusyTimes(address string) (sending, receiving time.Duration) {
+	if network == nil || network.uplinks[address] == nil {
+		return 0, 0
+	}
+	return network.uplinks[address].getBusyTime(), network.downlinks[address].getBusyTime()
+}
+
+func (queue *queue) getBusyTime() time.Duration {
+	return time.Duration(queue.totalSendTime.Load() - max(0, queue.drainedAt.Load()-time.Now().UnixNano()))
+}
+
 // enqueueBytes returns when sizeBytes arrive at the far end. It blocks until they fit into the queue.
 func (queue *queue) enqueueBytes(sizeBytes int) (arrivesAt time.Time) {
 	sendTime := int64(float64(sizeBytes) * 8e3 / queue.link.MbitPerSecond)
@@ -88,6 +102,7 @@ func (queue *queue) enqueueBytes(sizeBytes int) (arrivesAt time.Time) {
 		next := max(previous, time.Now().UnixNano()) + sendTime
 		isStored := queue.drainedAt.CompareAndSwap(previous, next)
 		if isStored {
+			queue.totalSendTime.Add(sendTime)
 			leavesAt := time.Unix(0, next)
 			time.Sleep(time.Until(leavesAt) - queue.link.Queue.GetDuration())
 			return leavesAt.Add(queue.link.Delay.GetDuration())
