@@ -96,8 +96,9 @@ func (round *Round) listSpans(event string, earlierEvents []string) (spans []Hos
 }
 
 func printPhases(output io.Writer, phases []Phase) {
-	_, _ = fmt.Fprintf(output, "  %-10s %8s %8s %8s %8s  %%: %7s %6s %5s %4s %7s %4s %4s  %s\n", "event (s)", "p50", "p90",
-		"last", "mean", "compute", "runner", "steal", "send", "receive", "disk", "wait", "slowest hospitals")
+	_, _ = fmt.Fprintf(output, "  %-10s %8s %8s %8s %8s  %%: %7s %6s %5s %4s %7s %4s %4s  %s\n",
+		"event (s)", "p50", "p90", "last", "mean", "compute", "runner", "steal", "send", "receive", "disk", "wait",
+		"slowest hospitals")
 	for _, phase := range phases {
 		used := phase.Utilization
 		toPercent := func(seconds float64) float64 { return 100 * seconds / cmp.Or(used.Total, 1) }
@@ -105,7 +106,8 @@ func printPhases(output io.Writer, phases []Phase) {
 		for _, span := range phase.Slowest {
 			slowest = append(slowest, span.Hospital)
 		}
-		_, _ = fmt.Fprintf(output, "  %-10s %8.2f %8.2f %8.2f %8.2f     %7.0f %6.0f %5.0f %4.0f %7.0f %4.0f %4.0f  %v\n",
+		_, _ = fmt.Fprintf(output,
+			"  %-10s %8.2f %8.2f %8.2f %8.2f     %7.0f %6.0f %5.0f %4.0f %7.0f %4.0f %4.0f  %v\n",
 			phase.Event, phase.P50, phase.P90, phase.Last, used.Total, toPercent(used.Compute), toPercent(used.Runner),
 			toPercent(used.Steal), toPercent(used.Send), toPercent(used.Receive), toPercent(used.Disk),
 			toPercent(used.Wait), slowest)
