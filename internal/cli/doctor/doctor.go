@@ -45,6 +45,8 @@ func selectLoadFix(err error) string {
 	case keyringError != nil || errors.Is(err, encryption.ErrNoKeyFile):
 		return "Run this command as the validator's user, with " + encryption.KeyFileVariable +
 			" set to the service's key file."
+	case errors.Is(err, encryption.ErrPluginFailure):
+		return "Put the age plugin on the PATH, and give the validator's user access to its device."
 	case errors.Is(err, encryption.ErrKeyMismatch):
 		return "Set " + encryption.KeyFileVariable + " to the service's key file. If the keys are encrypted for a " +
 			"recovery key or an earlier key, first run 'fedledger encryption apply' with a key file that has the " +

@@ -2,7 +2,6 @@
 package encryption
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -56,15 +55,8 @@ func LoadKeyring() (*Keyring, error) {
 		// The cause is not wrapped, because callers take fs.ErrNotExist for a missing key and create a new one.
 		return nil, fmt.Errorf("%s: %s", KeyFileVariable, err.Error())
 	}
-	// The parser's error is omitted, because it can quote a part of a secret key.
-	identities, _ := age.ParseIdentities(bytes.NewReader(content))
-	if len(identities) > 0 {
-		switch first := identities[0].(type) {
-		case *age.X25519Identity:
-			return &Keyring{identities, []age.Recipient{first.Recipient()}}, nil
-		case *age.HybridIdentity:
-			return &Keyring{identities, []age.Recipient{first.Recipient()}}, nil
-		}
+	if keyring := parseKeyFile(string(content)); keyring != nil {
+		return keyring, nil
 	}
 	return nil, fmt.Errorf("%s is %q, expected an age identity file, as 'fedledger encryption init' writes it",
 		KeyFileVariable, path)
@@ -72,7 +64,7 @@ func LoadKeyring() (*Keyring, error) {
 
 // AddRecipient makes new files readable with the key of the age recipient text too.
 func (keyring *Keyring) AddRecipient(text string) error {
-	recipients, err := age.ParseRecipients(bytes.NewBufferString(text))
+	recipients, err := parseRecipients(text)
 	if err != nil {
 		return errors.New("invalid recipient, expected a public key that starts with age1")
 	}
@@ -97,7 +89,7 @@ func (keyring *Keyring) FormatRecipients() string {
 func (keyring *Keyring) IsMixed() bool {
 	postQuantumCount := 0
 	for _, recipient := range keyring.recipients {
-		if _, isPostQuantum := recipient.(*age.HybridRecipient); isPostQuantum {
+		if text := fmt.Sprint(recipient); strings.HasPrefix(text, "age1pq1") || strings.HasPrefix(text, "age1tagpq1") {
 			postQuantumCount++
 		}
 	}
@@ -148,6 +140,9 @@ func (keyring *Keyring) Decrypt(file *os.File) (*io.SectionReader, error) {
 	if _, isOtherKey := errors.AsType[*age.NoIdentityMatchError](err); isOtherKey {
 		return nil, fmt.Errorf("%s is %w; append its key to that file, as 'Encrypt keys and backups' in "+
 			"docs/hospital.md describes", file.Name(), ErrKeyMismatch)
+	}
+	if errors.Is(err, ErrPluginFailure) {
+		return nil, fmt.Errorf("decrypt %s: %w", file.Name(), err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("encrypted file %s is corrupt: %w", file.Name(), err)
