@@ -65,6 +65,8 @@ func newRunCommand(role string) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.Directory, "directory", ".", role+" directory, with config.toml and keys/")
+	command.Flags().StringVar(&options.ProbeAddress, "probe-address", "",
+		"also serve /healthz and /readyz, and nothing else, at this local `HOST:PORT`")
 	return command
 }
 

@@ -48,11 +48,15 @@ type Options struct {
 	Listener net.Listener
 	// DashboardListener replaces the socket at dashboard_address.
 	DashboardListener net.Listener
+	// ProbeAddress, unless it is empty, is the host:port of the health checks without the dashboard.
+	ProbeAddress string
 	// WrapHost decorates the host that the validator's logic uses. A result that is a MessageObserver also sees
 	// each incoming message.
 	WrapHost func(host.Host) host.Host
 	// ReadSchedulerTimes, if not nil, slows the run clock during an overload. Virtual time needs nil.
 	ReadSchedulerTimes func() SchedulerTimes
+
+	probeListener net.Listener
 }
 
 // MessageObserver is called on the event loop before a peer's message is handled.
@@ -109,6 +113,12 @@ func Run(ctx context.Context, options Options) (err error) {
 			return fmt.Errorf("listen_address: %w", err)
 		}
 		defer func() { _ = options.Listener.Close() }()
+	}
+	if options.ProbeAddress != "" {
+		if options.probeListener, err = net.Listen("tcp", options.ProbeAddress); err != nil {
+			return fmt.Errorf("--probe-address: %w", err)
+		}
+		defer func() { _ = options.probeListener.Close() }()
 	}
 	return runNode(ctx, options, settings, nodeConfig, disk)
 }
@@ -266,18 +276,20 @@ func runNode(
 		loop.runGuarded(func() { loop.stop(acceptor.Serve(loop.ctx, options.Listener)) })
 	})
 	loop.start()
+	inspect := func(visit func(*core.Inspection)) {
+		loop.post(classClient, func() {
+			inspection := logic.Inspect()
+			inspection.Status.EgressBytes = mesh.GetEgressBytes()
+			inspection.Status.FailingTasks = tasks.ListFailures()
+			loop.runGuarded(func() { visit(inspection) })
+		})
+	}
+	if options.probeListener != nil {
+		defer startHTTPServer(options.probeListener, dashboard.NewProbeHandler(inspect))()
+	}
 	if settings.DashboardAddress != "" {
 		stopDashboard := startDashboard(dashboard.Config{
-			Address:       settings.DashboardAddress,
-			DataDirectory: dataDirectory,
-			Inspect: func(visit func(*core.Inspection)) {
-				loop.post(classClient, func() {
-					inspection := logic.Inspect()
-					inspection.Status.EgressBytes = mesh.GetEgressBytes()
-					inspection.Status.FailingTasks = tasks.ListFailures()
-					loop.runGuarded(func() { visit(inspection) })
-				})
-			},
+			Address: settings.DashboardAddress, DataDirectory: dataDirectory, Inspect: inspect,
 		}, nodeConfig, options.DashboardListener)
 		defer stopDashboard()
 	}

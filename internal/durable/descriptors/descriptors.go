@@ -13,7 +13,7 @@ type Shares struct {
 	SpoolFiles, MessageFiles int
 	// RecordFiles is for the tables and logs of the database.
 	RecordFiles int
-	// HTTPConnections applies to the dashboard, and again to the profiler.
+	// HTTPConnections applies to each of the dashboard, the probes and the profiler.
 	HTTPConnections int
 }
 
