@@ -32,6 +32,8 @@ type Calibration struct {
 	RoundRho       Decimal
 	// Coverage is the number of honest hospitals whose noise adds up to that which RoundRho needs.
 	Coverage Decimal
+	// UnitsPerWeight, unless it is 0, is the number of patients that a weight of 1 stands for.
+	UnitsPerWeight uint32
 }
 
 // computeRoot returns ⌈√value⌉.
@@ -122,6 +124,10 @@ func (calibration Calibration) FindClipScale(weightsByHospital [][]uint64, limit
 		return scale >= minPreciseScale && calibration.ComputeVariance(scale, largestSize) >= sufficientVariance ||
 			!calibration.fitsLimits(scale+1, weightsByHospital, limits)
 	}))
+	if clipScale < 1<<ScaleBits && calibration.UnitsPerWeight > 0 {
+		return 0, fmt.Errorf("the sums of max_rows=%d rows from each workstation, with the noise of round_rho=%v, do "+
+			"not fit the integers of an update; lower max_rows", calibration.UnitsPerWeight, calibration.RoundRho)
+	}
 	if clipScale < 1<<ScaleBits {
 		return 0, fmt.Errorf("the noise of round_rho=%v on %d parameters does not fit the integers of an update; "+
 			"raise round_rho, or train fewer parameters", calibration.RoundRho, calibration.ParameterCount)
@@ -140,7 +146,7 @@ func (calibration Calibration) fitsLimits(clipScale uint64, weightsByHospital []
 		}
 		var batchTotal uint64
 		for index, weight := range weights {
-			budget := ComputeSignalNorm(clipScale, weight) + noiseNorms[size]
+			budget := ComputeSignalNorm(clipScale, weight*uint64(max(1, calibration.UnitsPerWeight))) + noiseNorms[size]
 			total += budget
 			if size-index <= limits.BatchSize {
 				batchTotal += budget

@@ -121,7 +121,8 @@ func (study *Study) checkPatientTensors() error {
 func (study *Study) NewCalibration(honestHospitalCount int) differential.Calibration {
 	return differential.Calibration{
 		ParameterCount: study.Manifest.CountParameters(), RoundRho: study.Settings.RoundRho,
-		Coverage: study.Settings.getNoiseSurvivorFraction() * differential.Decimal(max(1, honestHospitalCount)),
+		Coverage:       study.Settings.getNoiseSurvivorFraction() * differential.Decimal(max(1, honestHospitalCount)),
+		UnitsPerWeight: study.Manifest.MaxRowCount,
 	}
 }
 

@@ -64,6 +64,13 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 		len(aggregate) != manifest.GetUpdateLength(encoding.Metrics) {
 		return current, false
 	}
+	if manifest.IsSummed() {
+		isApplied = manifest.matchesSumEncoding(encoding)
+		if isApplied {
+			manifest.applySums(globalTensors, aggregate, encoding, credited)
+		}
+		return current, isApplied
+	}
 	budgets := manifest.NewBudgets(encoding)
 	scale := budgets.getScale(credited)
 	maxNorm := test.Budget

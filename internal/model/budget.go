@@ -43,6 +43,8 @@ type Budgets struct {
 	// clipScale is Encoding.ClipScale. Unless it is 0, it replaces the scales and allowances.
 	clipScale      uint64
 	parameterCount int
+	// unitsPerWeight is differential.Calibration.UnitsPerWeight.
+	unitsPerWeight uint64
 }
 
 // NewBudgets reads the fields MemberCount, ScaleLimit, IsPacked, Metrics and ClipScale of encoding.
@@ -51,7 +53,11 @@ func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 	if encoding.ClipScale != 0 {
 		budgets.clipScale = encoding.ClipScale
 		budgets.parameterCount = manifest.CountParameters()
+		budgets.unitsPerWeight = max(1, uint64(manifest.MaxRowCount))
 		return budgets
+	}
+	if manifest.IsSummed() {
+		return manifest.newSummedBudgets()
 	}
 	budgets.applyPacking(manifest, encoding)
 	if encoding.ScaleLimit != 0 {
@@ -100,7 +106,7 @@ func (budgets Budgets) ComputeBudget(weight Weight) uint64 {
 		return 0
 	}
 	if budgets.clipScale != 0 {
-		return differential.ComputeSignalNorm(budgets.clipScale, weight.SampleCount) +
+		return differential.ComputeSignalNorm(budgets.clipScale, weight.SampleCount*budgets.unitsPerWeight) +
 			differential.ComputeNoiseNorm(weight.NoiseVariance, budgets.parameterCount)
 	}
 	return weight.computePart(budgets.scale) + budgets.allowance

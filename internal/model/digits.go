@@ -69,7 +69,7 @@ func (class digitClass) getLength(elementCount int) int {
 // listTensors returns the indexes of the tensors with digits, which are the smallest, and their number of elements.
 func (class digitClass) listTensors(manifest *Manifest) (indexes []int, elementCount int) {
 	for index, spec := range manifest.Tensors {
-		if spec.isEncoded() && spec.DType == class.dtype && !manifest.isFlat() {
+		if spec.isEncoded() && spec.Rule == Averaged && spec.DType == class.dtype && !manifest.isFlat() {
 			indexes = append(indexes, index)
 		}
 	}
@@ -92,6 +92,9 @@ func (manifest *Manifest) countLowDigits() (count int) {
 		_, elementCount := class.listTensors(manifest)
 		count += class.getLength(elementCount)
 	}
+	for _, spec := range manifest.Tensors {
+		count += (manifest.countSummedDigits(spec) - 1) * spec.CountElements()
+	}
 	return count
 }
 
@@ -101,8 +104,7 @@ func (class digitClass) chooseFormat(
 ) (best digitFormat, allowance uint64) {
 	_, elementCount := class.listTensors(manifest)
 	for digitCount := minDigitCount; digitCount <= class.getLength(elementCount)/max(1, elementCount); digitCount++ {
-		// A digit has a deviation of 3.02 bases, so the norm exceeds this many bases with a probability below e⁻⁷².
-		baseCount := uint64(math.Ceil(3.1 * (math.Sqrt(float64((1+digitCount)*elementCount)) + 12)))
+		baseCount := countDigitBases((1 + digitCount) * elementCount)
 		for bitCount := minDigitBits; bitCount <= maxDigitBits; bitCount++ {
 			format := digitFormat{digitCount, bitCount}
 			if uint64(memberCount)*baseCount<<bitCount <= min(scale, minScale)/class.budgetDivisor &&
@@ -113,6 +115,19 @@ func (class digitClass) chooseFormat(
 		}
 	}
 	return best, allowance
+}
+
+// countDigitBases bounds the norm of length digits, as a multiple of their base. A digit has a deviation of 3.02 bases,
+// so the norm exceeds the result with a probability below e⁻⁷².
+func countDigitBases(length int) uint64 {
+	return uint64(math.Ceil(3.1 * (math.Sqrt(float64(length)) + 12)))
+}
+
+// splitCarry returns value as digit + carry·2^bitCount. noise is from getCarryDistribution, and moves the carry.
+func splitCarry(value, noise int64, bitCount int) (digit int32, carry int64) {
+	shift := getCarryDistribution().FractionBits
+	carry = (value<<(shift-bitCount) + noise + 1<<(shift-1)) >> shift
+	return int32(value - carry<<bitCount), carry
 }
 
 // tensorDigits locates the low digits of one tensor. Those of an element are adjacent, with the lowest first.
@@ -147,10 +162,8 @@ func (digits tensorDigits) selectLowDigits(vector []int32, start int) []int32 {
 func (format digitFormat) splitProducts(
 	highDigits, lowDigits []int32, differences []float64, factor float64, source *prg.WordStream,
 ) {
-	distribution := getCarryDistribution()
-	shift := distribution.FractionBits
 	noise := make([]int64, format.digitCount*len(differences))
-	distribution.FillSamples(noise, source)
+	getCarryDistribution().FillSamples(noise, source)
 	words := source.DrawWords(len(noise))
 	for index, difference := range differences {
 		first := format.digitCount * index
@@ -158,9 +171,7 @@ func (format digitFormat) splitProducts(
 		highDigit := format.splitValue(lowDigits[first:end], float64(difference*factor), words[first:end])
 		var carry int64
 		for position := first; position < end; position++ {
-			value := int64(lowDigits[position]) + carry
-			carry = (value<<(shift-format.bitCount) + noise[position] + 1<<(shift-1)) >> shift
-			lowDigits[position] = int32(value - carry<<format.bitCount)
+			lowDigits[position], carry = splitCarry(int64(lowDigits[position])+carry, noise[position], format.bitCount)
 		}
 		highDigits[index] = highDigit + int32(carry)
 	}

@@ -162,7 +162,7 @@ func (manifest *Manifest) Canonicalize(file []byte) ([]byte, error) {
 	}
 	canonicalFile, tensors := manifest.newFile(requireValue(manifest.newLayout()))
 	for index, spec := range manifest.Tensors {
-		if spec.isEncoded() {
+		if spec.isEncoded() && spec.DType.IsFloat() {
 			if err := spec.checkFinite(sources[index]); err != nil {
 				return nil, err
 			}
@@ -191,8 +191,7 @@ func (spec TensorSpec) checkFinite(data []byte) error {
 // It panics unless parameterCount is in [1, MaxParameterCount].
 func NewFlatModel(parameterCount int) (*Manifest, []byte) {
 	manifest := NewFlatManifest(parameterCount)
-	file, _ := manifest.newFile(requireValue(requireValue(manifest, manifest.Validate()).newLayout()))
-	return manifest, file
+	return manifest, requireValue(manifest, manifest.Validate()).NewZeroFile()
 }
 
 // NewFlatManifest returns the manifest of NewFlatModel, which it does not validate.

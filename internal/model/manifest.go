@@ -36,6 +36,8 @@ const (
 	Averaged Rule = "averaged"
 	// Kept tensors retain their global values; trained values are ignored.
 	Kept Rule = "kept"
+	// Summed tensors become the unweighted total of the workstations' sums over their rows.
+	Summed Rule = "summed"
 )
 
 // TensorSpec describes one tensor of a model.
@@ -43,7 +45,8 @@ type TensorSpec struct {
 	Name  string            `json:"name"`
 	DType safetensors.DType `json:"dtype"`
 	Shape []int             `json:"shape"`
-	// Bound has no effect. Manifests of format version 1 have one, and their digests cover it.
+	// Bound is the most that a row adds to a summed tensor, in one element. Under another rule it has no effect, but
+	// manifests of format version 1 have one, and their digests cover it.
 	Bound float64 `json:"bound"`
 	Rule  Rule    `json:"rule"`
 	// RoundsTowardZero marks a variance. Its name is that of format version 1, which rounded variances so.
@@ -61,6 +64,8 @@ type Manifest struct {
 	Tensors []TensorSpec `json:"tensors"`
 	// OmitsTiedTensors states that the canonical file holds tied values once. Up to format 4, it held each name.
 	OmitsTiedTensors bool `json:"omits_tied_tensors,omitempty"`
+	// MaxRowCount limits the rows in the sums of one workstation. It is 0 unless the tensors are summed.
+	MaxRowCount uint32 `json:"max_row_count,omitempty"`
 }
 
 // Validate checks a manifest from any source.
@@ -90,7 +95,7 @@ func (manifest *Manifest) Validate() error {
 	if manifest.CountParameters() == 0 {
 		return errors.New("model has no averaged coordinate")
 	}
-	return nil
+	return manifest.validateSums()
 }
 
 func (spec TensorSpec) validate() error {
@@ -108,7 +113,7 @@ func (spec TensorSpec) validate() error {
 		return fmt.Errorf("constant=true with rule %q, expected %q", spec.Rule, Kept)
 	case spec.Rule == Kept && spec.RoundsTowardZero:
 		return fmt.Errorf("rounds_toward_zero=true, expected false for rule %q", Kept)
-	case spec.Rule == Kept:
+	case spec.Rule == Kept || spec.Rule == Summed:
 		return nil
 	case spec.Rule != Averaged:
 		return fmt.Errorf("rule=%q, expected %q or %q", spec.Rule, Averaged, Kept)
@@ -156,7 +161,7 @@ func (spec TensorSpec) CountElements() int {
 
 // isEncoded reports whether updates hold the coordinates of the tensor.
 func (spec TensorSpec) isEncoded() bool {
-	return spec.Rule == Averaged && spec.TiedTo == ""
+	return (spec.Rule == Averaged || spec.Rule == Summed) && spec.TiedTo == ""
 }
 
 // CountParameters returns the number of averaged coordinates, with which an update starts.

@@ -34,6 +34,12 @@ func (manifest *Manifest) EncodeNoisyUpdate(
 	if err != nil {
 		return Clipping{}, fmt.Errorf("the roster's noise: %w", err)
 	}
+	if manifest.IsSummed() {
+		// Every row counts in full, and has a norm of at most 1.
+		sampleCount = manifest.MaxRowCount
+		weight.SampleCount = uint64(sampleCount)
+		encoding.NormLimit = 1
+	}
 	unitCount := uint64(1)
 	if encoding.PrivacyUnit == differential.Patient {
 		unitCount = uint64(sampleCount)
@@ -102,6 +108,9 @@ func measureContribution(tensors []tensorUpdate, chunks []chunk, maxNorm float64
 func (manifest *Manifest) parseContribution(
 	global, trained []byte, encoding Encoding, weight Weight,
 ) ([]tensorUpdate, error) {
+	if manifest.IsSummed() {
+		return manifest.parseNoisySums(trained, encoding)
+	}
 	if encoding.PrivacyUnit != differential.Patient {
 		update, err := manifest.parseUpdate(global, trained, encoding, weight)
 		if err != nil {

@@ -41,7 +41,8 @@ type packedRange struct {
 // countPackedCoordinates leaves out a tensor with digits, normalization statistics, and the end of a tensor that fills
 // no block of the rotation. Those are few, and often need more precision.
 func (encoding Encoding) countPackedCoordinates(spec TensorSpec, role tensorRole, digits tensorDigits) int {
-	if !encoding.IsPacked || !spec.isEncoded() || role != roleWeight || digits != (tensorDigits{}) {
+	if !encoding.IsPacked || !spec.isEncoded() || spec.Rule == Summed ||
+		role != roleWeight || digits != (tensorDigits{}) {
 		return 0
 	}
 	return spec.CountElements() / minBlockLength * minBlockLength

@@ -71,6 +71,9 @@ func (manifest *Manifest) computeScale(memberCount int) uint64 {
 // ComputeRoundingError returns the expected squared rounding error over the squared norm, for the least precise tensor
 // of an average member's update. That tensor's norm is half its level, the least to which the level settles.
 func (manifest *Manifest) ComputeRoundingError(encoding Encoding) float64 {
+	if manifest.IsSummed() {
+		return 0
+	}
 	// Random rounding has a mean variance of 1/6.
 	const variance, limitRatio = 1.0 / 6, 2 * limitHeadroom
 	relativeUnit := limitRatio * manifest.computeUnitScale(encoding.MemberCount) /

@@ -61,6 +61,9 @@ func (manifest *Manifest) EncodeUpdate(
 	if len(destination) != count {
 		return Clipping{}, fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
 	}
+	if manifest.IsSummed() {
+		return Clipping{Factor: 1, StatisticsFactor: 1}, manifest.encodeSums(destination, trained, encoding, random)
+	}
 	update, err := manifest.parseUpdate(global, trained, encoding, weight)
 	if err != nil {
 		return Clipping{}, err
@@ -81,6 +84,9 @@ func (manifest *Manifest) EncodeUpdate(
 func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding, weight Weight) (*update, error) {
 	if err := weight.validate(); err != nil {
 		return nil, err
+	}
+	if manifest.IsSummed() {
+		return nil, errors.New("the manifest is that of a query, whose summed tensors have no differences")
 	}
 	globalTensors, err := manifest.splitCanonical(requireValue(manifest.newLayout()), global)
 	if err != nil {

@@ -65,7 +65,8 @@ func (roster *Roster) capWeights(context *Context) {
 	roster.WeightCap = uint32(min(uint64(weightCapRatio)*uint64(reference), math.MaxUint32))
 	settings := &context.Study.Settings
 	switch {
-	case settings.IsDifferential() && settings.PrivacyUnit == differential.Workstation:
+	case context.Study.Manifest.IsSummed(),
+		settings.IsDifferential() && settings.PrivacyUnit == differential.Workstation:
 		roster.WeightCap = 1
 	case !settings.IsDifferential() && !context.Snapshot.IsProtocol3():
 		roster.raiseWeights(minSurvivorCount, weightCapRatio)
