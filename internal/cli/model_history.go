@@ -23,6 +23,9 @@ const historyBarWidth = 40
 
 // modelHistory is the output of "model history".
 type modelHistory struct {
+	LedgerID wire.Digest `json:"ledger_id"`
+	// LastRound is the latest round that has ended. A follower passes it to --after-round.
+	LastRound      uint64                     `json:"last_round"`
 	Evaluations    []evaluationRow            `json:"evaluations"`
 	Summary        protocol.EvaluationSummary `json:"summary,omitzero"`
 	HasLastingDrop bool                       `json:"lasting_drop"`
@@ -53,8 +56,13 @@ func newModelHistoryCommand() *cobra.Command {
 			"The figure after ± is two standard deviations of the value's rounding error.",
 	}
 	roundCount := command.Flags().Uint64("last", 144, "the number of ended rounds to read; 0 for all")
+	afterRound := command.Flags().Uint64("after-round", 0, "instead of --last: read all rounds after this one")
+	command.MarkFlagsMutuallyExclusive("last", "after-round")
 	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {
-		history, err := source.loadHistory(ctx, *roundCount)
+		if command.Flags().Changed("after-round") {
+			*roundCount = 0
+		}
+		history, err := source.loadHistory(ctx, *roundCount, *afterRound)
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +70,7 @@ func newModelHistoryCommand() *cobra.Command {
 	})
 }
 
-func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (*modelHistory, error) {
+func (source *modelSource) loadHistory(ctx context.Context, roundCount, afterRound uint64) (*modelHistory, error) {
 	if source.isLogOnly {
 		return nil, apiclient.ErrLogOnly
 	}
@@ -76,7 +84,9 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount uint64) (
 		history.BudgetSummary = budget.Describe(source.opening.Settings.GetDelta())
 	}
 	openRound := source.opening.Domain.Round
-	firstRound := uint64(1)
+	history.LedgerID = source.opening.Domain.Ledger
+	history.LastRound = openRound - 1
+	firstRound := min(afterRound, openRound) + 1
 	if roundCount != 0 && roundCount < openRound {
 		firstRound = openRound - roundCount
 	}

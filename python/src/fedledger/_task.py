@@ -97,11 +97,12 @@ class Task:
         return state_dict
 
     def send(
-        self, tensors: Tensors, *, sample_count: int, metrics: Mapping[str, SupportsFloat] | None = None
+        self, tensors: Tensors, *, sample_count: int | None, metrics: Mapping[str, SupportsFloat] | None = None
     ) -> Outcome:
         """Hand the trained model to the agent, once, and wait for the outcome.
 
-        `sample_count` is the number of training samples, which weights the update and is public.
+        `sample_count` is the number of training samples, which weights the update and is public. With None, the
+        agent keeps the last reported count, or the `sample_count` of its configuration.
         `metrics` describes the global model, before training. Those in `metric_names` are masked and aggregated with
         the update, and all others stay on the workstation.
         Floats are rounded once to the model's dtypes, to F16 and BF16 at random so that small steps add up.
@@ -147,12 +148,12 @@ class Task:
         self._is_sent = True
         return self._send_file(encode_file({name: StoredTensor("F64", arrays[name]) for name in names}, metadata))
 
-    def _create_metadata(self, count_name: str, count: int) -> dict[str, str]:
+    def _create_metadata(self, count_name: str, count: int | None) -> dict[str, str]:
         if self._is_sent:
             raise RuntimeError(f"the update of round {self.round_number} has already been sent")
-        if not isinstance(count, numbers.Integral) or count < 1:
+        if count is not None and (not isinstance(count, numbers.Integral) or count < 1):
             raise ValueError(f"{count_name} is {count!r}, expected a positive integer")
-        return {SAMPLE_COUNT_KEY: str(count)}
+        return {} if count is None else {SAMPLE_COUNT_KEY: str(count)}
 
     def _remove_views(self, tensors: Mapping[str, Any]) -> dict[str, Any]:
         for name, tensor in tensors.items():
