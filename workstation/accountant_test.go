@@ -27,6 +27,10 @@ func setBudget(opening *submission.Opening, spentRoundCount differential.Decimal
 	return opening
 }
 
+func newAccountant(config Accounting) (*submission.Accountant, error) {
+	return submission.NewAccountant(submission.Accounting(config))
+}
+
 func requireErrorText(t *testing.T, err error, expected string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), expected) {
@@ -42,7 +46,7 @@ func TestNoRestartOrRestoredLedgerRefundsTheBudget(t *testing.T) {
 	}
 	// Each process sees a ledger that has spent nothing, as after aborts or a restore.
 	chargeAfterRestart := func(spentRoundCount differential.Decimal) error {
-		return requireValue(newAccountant(config)).chargeRound(setBudget(&submission.Opening{}, spentRoundCount))
+		return requireValue(newAccountant(config)).ChargeRound(setBudget(&submission.Opening{}, spentRoundCount))
 	}
 	if err := errors.Join(chargeAfterRestart(0), chargeAfterRestart(0), chargeAfterRestart(0)); err != nil {
 		t.Fatal(err)
@@ -69,10 +73,10 @@ func TestLocalLimitsKeepTheWorkstationOut(t *testing.T) {
 		"is for each patient":          {Save: save, Unit: "patient"},
 		"epsilon 0.546 of 0.7":         {Save: save, MaxEpsilon: 0.7},
 	} {
-		requireErrorText(t, requireValue(newAccountant(config)).checkRound(opening), expected)
+		requireErrorText(t, requireValue(newAccountant(config)).CheckRound(opening), expected)
 	}
 	opening.Settings.Privacy = membership.PrivacyExact
-	requireErrorText(t, requireValue(newAccountant(Accounting{MaxEpsilon: 1})).checkRound(opening), "sets max_epsilon")
+	requireErrorText(t, requireValue(newAccountant(Accounting{MaxEpsilon: 1})).CheckRound(opening), "sets max_epsilon")
 }
 
 func TestNoUpdateLeavesWithoutNoiseAndASavedCharge(t *testing.T) {

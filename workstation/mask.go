@@ -111,7 +111,7 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 		masked, err = round.participation.Mask(encoded)
 	}
 	if err == nil {
-		err = round.client.privacy.accountant.chargeRound(round.opening)
+		err = round.client.privacy.accountant.ChargeRound(round.opening)
 	}
 	if err != nil {
 		bufferPool.Put(buffer)

@@ -14,7 +14,7 @@ import (
 type privacyRules struct {
 	source     submission.AcceptanceSource
 	allowed    []string
-	accountant *accountant
+	accountant *submission.Accountant
 }
 
 func newPrivacyRules(config Config, hospital string) (rules privacyRules, err error) {
@@ -31,7 +31,7 @@ func newPrivacyRules(config Config, hospital string) (rules privacyRules, err er
 			return rules, fmt.Errorf("hospital_key: %w", err)
 		}
 	}
-	rules.accountant, err = newAccountant(config.Accounting)
+	rules.accountant, err = submission.NewAccountant(submission.Accounting(config.Accounting))
 	return rules, err
 }
 
@@ -47,7 +47,7 @@ func (client *Client) checkPrivacy(opening *submission.Opening, name string) err
 	case !opening.Settings.NewCohortFilter()(name):
 		return fmt.Errorf("the ledger has privacy=cohort, and workstation %q is not in the cohort", name)
 	}
-	return client.privacy.accountant.checkRound(opening)
+	return client.privacy.accountant.CheckRound(opening)
 }
 
 // checkClipping refuses a clipped update under membership.PrivacyCohort. Its factor would be a weight that changes

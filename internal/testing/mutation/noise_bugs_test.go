@@ -67,19 +67,19 @@ var noiseBugs = []bug{{
 	replacement: "",
 	detectors:   []string{"round.TestLedgerPausesAtItsBudgetAndKeepsItUnderAnotherPolicy"},
 }, {
-	name: "budget: the agent trusts the ledger", file: "../workstation/accountant.go",
+	name: "budget: the agent trusts the ledger", file: "client/submission/accountant.go",
 	original:    "max(accountant.SpentRho, opening.SpentRho)",
 	replacement: "opening.SpentRho",
 	detectors:   []string{"../workstation.TestNoRestartOrRestoredLedgerRefundsTheBudget"},
 }, {
-	name: "budget: the agent trusts its disk", file: "../workstation/accountant.go",
+	name: "budget: the agent trusts its disk", file: "client/submission/accountant.go",
 	original:    "max(accountant.SpentRho, opening.SpentRho)",
 	replacement: "accountant.SpentRho",
 	detectors:   []string{"../workstation.TestNoRestartOrRestoredLedgerRefundsTheBudget"},
 }, {
 	name: "budget: the agent ignores a failed charge", file: "../workstation/mask.go",
-	original:    "err = round.client.privacy.accountant.chargeRound(",
-	replacement: "_ = round.client.privacy.accountant.chargeRound(",
+	original:    "err = round.client.privacy.accountant.ChargeRound(",
+	replacement: "_ = round.client.privacy.accountant.ChargeRound(",
 	detectors:   []string{"../workstation.TestNoUpdateLeavesWithoutNoiseAndASavedCharge"},
 }, {
 	name: "budget: an acceptance covers a larger one", file: "membership/acceptance.go",
