@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -73,5 +74,21 @@ func TestGatewayThatCannotCatchUpStopsHoldingDownloads(t *testing.T) {
 				t.Errorf("the response is %+v after 31s, expected a refusal as unavailable", response)
 			}
 		}
+	})
+}
+
+// A refusal makes each workstation of the hospital download the model from another hospital.
+func TestGatewayThatCatchesUpLateServesItsOwnDownloads(t *testing.T) {
+	runAtBothKindsOfGateway(t, func(t *testing.T, test catchUpTest) {
+		held := test.requestModel(test.ownIndex)
+		test.RunFor(40 * time.Second)
+		test.Intercept = nil
+		test.WaitUntil("the gateway's readiness", func() bool { return test.gateway.Core.IsReady() && *held != nil })
+		knownissue.ExpectFailure(t, "a long catch-up repeats the model's download", func() error {
+			if refusal := (*held).Refusal; refusal != nil {
+				return refusal
+			}
+			return nil
+		})
 	})
 }

@@ -72,7 +72,8 @@ func (downloads *downloads) update(opening *protocol.Opening) {
 	light.models.Retain(downloads.listRetained(opening))
 	plan := artifact.Plan{
 		Digests: []wire.Digest{opening.Model}, MaxSizeBytes: light.context.MaxArtifactBytes,
-		Steps: opening.Steps, Manifest: &opening.Manifest, Threshold: light.context.Committee.GetThreshold(),
+		Lineages:  []artifact.Lineage{{Manifest: &opening.Manifest, Steps: opening.Steps}},
+		Threshold: light.context.Committee.GetThreshold(),
 	}
 	if light.models.Has(opening.Model) {
 		// Nothing may slow the model that all workstations wait for. The optimizer's state comes last: it only lets
@@ -83,7 +84,7 @@ func (downloads *downloads) update(opening *protocol.Opening) {
 		}
 	}
 	if len(light.models.readingSince) > 0 && light.models.isDiskHung() {
-		plan.Steps = nil // The previous model cannot be read.
+		plan.Lineages = nil // The previous model cannot be read.
 	}
 	plan.Digests = slices.DeleteFunc(plan.Digests, func(digest wire.Digest) bool {
 		return digest == wire.Digest{} || light.models.Has(digest)

@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -103,7 +104,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	state, entry := round.Open(snapshot)
 	state.Governance.SetFoundingManifest(&node.Genesis.Membership.Manifest)
 	node.state = state
-	node.artifacts.Manifest = &state.Study.Manifest
+	node.artifacts.Manifests = []*model.Manifest{&state.Study.Manifest}
 	node.openedAt = node.Host.Now()
 	node.log.Append(snapshot.Frontier, [][]byte{entry})
 	node.updateAccess()

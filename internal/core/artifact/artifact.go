@@ -19,8 +19,8 @@ const blobDirectory = "artifacts-v1"
 type Cache struct {
 	host  host.Host
 	store store.Store
-	// Manifest, if not nil, lets the models with its rules share their kept tensors on the disk.
-	Manifest *model.Manifest
+	// Manifests lets the models with the rules of one of them share their kept tensors on the disk.
+	Manifests []*model.Manifest
 
 	// keptNames holds, for each artifact whose own blob exists, the name of the further blob that it needs or "".
 	keptNames map[wire.Digest]string
@@ -83,8 +83,8 @@ func (cache *Cache) IsWriting(digest wire.Digest) bool {
 
 // Write stores data, whose hash is digest, and calls done once it is synced.
 func (cache *Cache) Write(digest wire.Digest, data []byte, done func()) {
-	manifest := cache.Manifest
-	cache.runWrite(digest, func() string { return writeFile(cache.store, digest, data, manifest) }, done)
+	manifests := cache.Manifests
+	cache.runWrite(digest, func() string { return writeFile(cache.store, digest, data, manifests) }, done)
 }
 
 // WriteAggregate is Write for a 4-byte aligned aggregate, which it packs.

@@ -53,12 +53,10 @@ type Config struct {
 type Plan struct {
 	// Digests lists the artifacts to hold, most urgent first. The owner may yet compute those of Computed.
 	Digests, Computed []wire.Digest
-	// Aggregates lists the artifacts that travel packed, beside those of Steps.
+	// Aggregates lists the artifacts that travel packed, beside those of Lineages.
 	Aggregates   []wire.Digest
 	MaxSizeBytes int
-	// Steps lead to the round's model, whose rules are Manifest.
-	Steps    []protocol.ModelStep
-	Manifest *model.Manifest
+	Lineages     []Lineage
 	// Sources is in order of preference, and any Threshold of them include an honest one.
 	Sources   []identity.PublicKey
 	Threshold int
@@ -77,9 +75,8 @@ type Downloader struct {
 	application *application
 	// failedSteps holds the aggregates that have led to another model.
 	failedSteps map[wire.Digest]bool
-	// fileBytes is the size of a model of sizedManifest.
-	fileBytes     int
-	sizedManifest *model.Manifest
+	// fileSizes holds the size of a model of each manifest that the plan has needed.
+	fileSizes map[*model.Manifest]int
 	// lastSource has supplied the last artifact of one piece, so it is asked first for the next.
 	lastSource identity.PublicKey
 	// progressAt is when a source last delivered, or stated that the artifact is arriving at it.
@@ -91,7 +88,7 @@ func NewDownloader(config Config) *Downloader {
 	inbox := transfer.Inbox{Host: config.Host, TimeoutFactor: config.TimeoutFactor, Kind: wire.KindArtifact}
 	return &Downloader{
 		Config: config, fetcher: transfer.NewFetcher(inbox), downloads: map[wire.Digest]*download{},
-		failedSteps: map[wire.Digest]bool{},
+		failedSteps: map[wire.Digest]bool{}, fileSizes: map[*model.Manifest]int{},
 	}
 }
 
@@ -160,7 +157,7 @@ func (downloader *Downloader) listDownloads() (needed []*download) {
 		isNeeded[digest] = true
 		if downloader.downloads[digest] == nil {
 			isPacked := slices.Contains(plan.Aggregates, digest) ||
-				slices.ContainsFunc(plan.Steps, func(step protocol.ModelStep) bool { return step.Aggregate == digest })
+				plan.hasStep(func(step protocol.ModelStep) bool { return step.Aggregate == digest })
 			downloader.downloads[digest] = newDownload(digest, isPacked)
 		}
 		needed = append(needed, downloader.downloads[digest])
@@ -171,7 +168,7 @@ func (downloader *Downloader) listDownloads() (needed []*download) {
 		}
 		other.assembly = nil
 		// The choice of a route depends on the denials that the other route has met.
-		if other.deniedPassCount == 0 || !isInSteps(plan.Steps, digest) {
+		if other.deniedPassCount == 0 || !plan.isInSteps(digest) {
 			delete(downloader.downloads, digest)
 		}
 	}

@@ -81,13 +81,23 @@ func writeAggregate(blobs store.Store, digest wire.Digest, data []byte) {
 	stored.writeBlob(blobs, digest, wire.Digest{}, pieces)
 }
 
-// writeFile writes any artifact, and returns the name of the kept blob that it needs, or "". A model of manifest gets
-// the compact form if that saves an eighth, which pays for the copy that reading it takes.
-func writeFile(blobs store.Store, digest wire.Digest, data []byte, manifest *model.Manifest) (keptName string) {
+// splitFile returns the parts of data by the first of manifests that fits, or nil if data is too small to gain by it.
+func splitFile(data []byte, manifests []*model.Manifest) (parts []model.FilePart) {
+	for _, manifest := range manifests {
+		if parts == nil && len(data) >= minPieceBytes {
+			parts = manifest.SplitFile(data)
+		}
+	}
+	return parts
+}
+
+// writeFile writes any artifact, and returns the name of the kept blob that it needs, or "". A model of one of manifests
+// gets the compact form if that saves an eighth, which pays for the copy that reading it takes.
+func writeFile(blobs store.Store, digest wire.Digest, data []byte, manifests []*model.Manifest) (keptName string) {
 	var stored layout
 	var ownParts, keptParts [][]byte
 	var ownBytes, keptBytes uint32
-	for _, part := range manifest.SplitFile(data) {
+	for _, part := range splitFile(data, manifests) {
 		added := extent{SizeBytes: uint32(len(part.Data)), StoredBytes: uint32(len(part.Data)), IsKept: part.IsKept}
 		switch {
 		case part.Original > 0:

@@ -27,12 +27,13 @@ type storeFixture struct {
 func newStoreFixture() *storeFixture {
 	fixture := &storeFixture{disk: memorystore.New()}
 	fixture.cache = NewCache(&testHost{clock: &fixture.Clock}, fixture.disk)
-	fixture.cache.Manifest = &model.Manifest{Tensors: []model.TensorSpec{
+	manifest := &model.Manifest{Tensors: []model.TensorSpec{
 		{Name: "base", DType: "I8", Shape: []int{baseBytes}, Rule: model.Kept},
 		{Name: "head", DType: safetensors.F32, Shape: []int{adapterBytes / 4}, Rule: model.Averaged, TiedTo: "adapter"},
 		{Name: "adapter", DType: safetensors.F32, Shape: []int{adapterBytes / 4}, Rule: model.Averaged},
 		{Name: "wide", DType: "I64", Shape: []int{1}, Rule: model.Kept},
 	}}
+	fixture.cache.Manifests = []*model.Manifest{model.NewFlatManifest(baseBytes), manifest}
 	return fixture
 }
 
@@ -49,7 +50,7 @@ func (fixture *storeFixture) writeModel(t *testing.T, baseSeed, adapterByte byte
 		},
 	}})
 	if err == nil {
-		file, err = fixture.cache.Manifest.Canonicalize(file)
+		file, err = fixture.cache.Manifests[1].Canonicalize(file)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -60,9 +61,9 @@ func (fixture *storeFixture) writeModel(t *testing.T, baseSeed, adapterByte byte
 }
 
 func (fixture *storeFixture) restart() {
-	manifest := fixture.cache.Manifest
+	manifests := fixture.cache.Manifests
 	fixture.cache = NewCache(fixture.cache.host, fixture.disk)
-	fixture.cache.Manifest = manifest
+	fixture.cache.Manifests = manifests
 }
 
 func (fixture *storeFixture) requireStoredBytes(t *testing.T, minBytes, maxBytes int) {

@@ -1,7 +1,6 @@
 package artifact
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -22,7 +21,7 @@ func (downloader *Downloader) ListTransfers() (transfers []protocol.TransferProg
 		isState := func(step protocol.ModelStep) bool {
 			return step.State == download.request.Digest || step.BaseState == download.request.Digest
 		}
-		if slices.ContainsFunc(downloader.plan.Steps, isState) {
+		if downloader.plan.hasStep(isState) {
 			progress.Subject = protocol.TransferOptimizerState
 		} else if download.request.IsPacked {
 			progress.Subject = protocol.TransferAggregate

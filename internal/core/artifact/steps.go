@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/model"
@@ -8,12 +9,19 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// Lineage holds the steps that lead to the current model of one study, whose rules are Manifest.
+type Lineage struct {
+	Manifest *model.Manifest
+	Steps    []protocol.ModelStep
+}
+
 // route is a way to an artifact: the downloads that it needs in order, and their bytes.
 type route struct {
 	downloads []wire.Digest
 	sizeBytes int
 	// firstStep is the next step to apply, or nil.
 	firstStep *protocol.ModelStep
+	manifest  *model.Manifest
 }
 
 func (first route) concat(second route) route {
@@ -24,7 +32,8 @@ func (first route) concat(second route) route {
 
 // application gathers the inputs of one step.
 type application struct {
-	step protocol.ModelStep
+	step     protocol.ModelStep
+	manifest *model.Manifest
 	// inputs has an element for each artifact whose read has begun, which is nil until that has ended.
 	inputs    map[wire.Digest][]byte
 	isRunning bool
@@ -34,29 +43,43 @@ type application struct {
 // that has one.
 func (downloader *Downloader) planSteps() (digests []wire.Digest) {
 	plan := &downloader.plan
-	var firstStep *protocol.ModelStep
+	maps.DeleteFunc(downloader.fileSizes, func(manifest *model.Manifest, _ int) bool {
+		return !slices.ContainsFunc(plan.Lineages, func(lineage Lineage) bool { return lineage.Manifest == manifest })
+	})
+	var first route
 	for _, digest := range plan.Digests {
 		if downloader.isExpected(digest) {
 			continue
 		}
-		best := route{downloads: []wire.Digest{digest}}
-		for index, step := range slices.Backward(plan.Steps) {
-			if digest == step.Model || digest == step.State {
-				best = downloader.findRoute(index, digest == step.Model, digest == step.State)
-				break
-			}
-		}
+		best := downloader.selectRoute(digest)
 		digests = append(digests, best.downloads...)
-		if firstStep == nil {
-			firstStep = best.firstStep
+		if first.firstStep == nil {
+			first = best
 		}
 	}
-	downloader.advanceStep(firstStep)
+	downloader.advanceStep(first.firstStep, first.manifest)
 	return digests
 }
 
-func isInSteps(steps []protocol.ModelStep, digest wire.Digest) bool {
-	return slices.ContainsFunc(steps, func(step protocol.ModelStep) bool {
+func (downloader *Downloader) selectRoute(digest wire.Digest) route {
+	for _, lineage := range downloader.plan.Lineages {
+		for index, step := range slices.Backward(lineage.Steps) {
+			if digest == step.Model || digest == step.State {
+				return downloader.findRoute(lineage, index, digest == step.Model, digest == step.State)
+			}
+		}
+	}
+	return route{downloads: []wire.Digest{digest}}
+}
+
+func (plan *Plan) hasStep(isMatch func(protocol.ModelStep) bool) bool {
+	return slices.ContainsFunc(plan.Lineages, func(lineage Lineage) bool {
+		return slices.ContainsFunc(lineage.Steps, isMatch)
+	})
+}
+
+func (plan *Plan) isInSteps(digest wire.Digest) bool {
+	return plan.hasStep(func(step protocol.ModelStep) bool {
 		return slices.Contains([]wire.Digest{step.Base, step.BaseState, step.Aggregate, step.Model, step.State}, digest)
 	})
 }
@@ -68,23 +91,23 @@ func (downloader *Downloader) isExpected(digest wire.Digest) bool {
 }
 
 // findRoute returns the cheaper way to the selected results of the step at index: their download, or that step.
-func (downloader *Downloader) findRoute(index int, needsModel, needsState bool) route {
-	plan := &downloader.plan
-	step := &plan.Steps[index]
-	direct := downloader.routeDirectly(step.Optimizer, step.Model, step.State, needsModel, needsState)
+func (downloader *Downloader) findRoute(lineage Lineage, index int, needsModel, needsState bool) route {
+	manifest, steps := lineage.Manifest, lineage.Steps
+	step := &steps[index]
+	direct := downloader.routeDirectly(manifest, step.Optimizer, step.Model, step.State, needsModel, needsState)
 	if len(direct.downloads) == 0 || downloader.failedSteps[step.Aggregate] {
 		return direct
 	}
 	hasState := step.BaseState != wire.Digest{}
-	derived := downloader.routeDirectly(step.Optimizer, step.Base, step.BaseState, true, hasState)
-	if index > 0 && plan.Steps[index-1].Model == step.Base &&
-		(!hasState || plan.Steps[index-1].State == step.BaseState) {
-		derived = downloader.findRoute(index-1, true, hasState)
+	derived := downloader.routeDirectly(manifest, step.Optimizer, step.Base, step.BaseState, true, hasState)
+	if index > 0 && steps[index-1].Model == step.Base && (!hasState || steps[index-1].State == step.BaseState) {
+		derived = downloader.findRoute(lineage, index-1, true, hasState)
 	}
 	if derived.firstStep == nil {
 		derived.firstStep = step
+		derived.manifest = manifest
 	}
-	derived = derived.concat(downloader.routeDownload(step.Aggregate, step.EstimateAggregateSize(plan.Manifest)))
+	derived = derived.concat(downloader.routeDownload(step.Aggregate, step.EstimateAggregateSize(manifest)))
 	if derived.sizeBytes < direct.sizeBytes {
 		return derived
 	}
@@ -92,11 +115,11 @@ func (downloader *Downloader) findRoute(index int, needsModel, needsState bool) 
 }
 
 func (downloader *Downloader) routeDirectly(
-	optimizer model.Optimizer, modelDigest, stateDigest wire.Digest, needsModel, needsState bool,
+	manifest *model.Manifest, optimizer model.Optimizer, modelDigest, stateDigest wire.Digest,
+	needsModel, needsState bool,
 ) (direct route) {
-	manifest := downloader.plan.Manifest
 	if needsModel && !downloader.isExpected(modelDigest) {
-		direct = downloader.routeDownload(modelDigest, downloader.getFileSize())
+		direct = downloader.routeDownload(modelDigest, downloader.getFileSize(manifest))
 	}
 	if needsState {
 		stateBytes := optimizer.GetStateSize(manifest.CountParameters())
@@ -106,12 +129,11 @@ func (downloader *Downloader) routeDirectly(
 }
 
 // getFileSize remembers the size, because it follows from the layout of all tensors.
-func (downloader *Downloader) getFileSize() int {
-	if manifest := downloader.plan.Manifest; manifest != downloader.sizedManifest {
-		downloader.sizedManifest = manifest
-		downloader.fileBytes = manifest.GetFileSize()
+func (downloader *Downloader) getFileSize(manifest *model.Manifest) int {
+	if downloader.fileSizes[manifest] == 0 {
+		downloader.fileSizes[manifest] = manifest.GetFileSize()
 	}
-	return downloader.fileBytes
+	return downloader.fileSizes[manifest]
 }
 
 // routeDownload counts only what is still missing of the sizeBytes in which the artifact with digest travels.
@@ -130,7 +152,7 @@ func (downloader *Downloader) routeDownload(digest wire.Digest, sizeBytes int) r
 }
 
 // advanceStep reads the inputs of step, which may be nil, while its aggregate arrives, and then applies it.
-func (downloader *Downloader) advanceStep(step *protocol.ModelStep) {
+func (downloader *Downloader) advanceStep(step *protocol.ModelStep, manifest *model.Manifest) {
 	current := downloader.application
 	if current != nil && current.isRunning {
 		return
@@ -140,7 +162,7 @@ func (downloader *Downloader) advanceStep(step *protocol.ModelStep) {
 		return
 	}
 	if current == nil || current.step.Encoding.Round != step.Encoding.Round || current.step.Model != step.Model {
-		current = &application{step: *step, inputs: map[wire.Digest][]byte{}}
+		current = &application{step: *step, manifest: manifest, inputs: map[wire.Digest][]byte{}}
 		downloader.application = current
 	}
 	isComplete := true
@@ -171,11 +193,10 @@ func (downloader *Downloader) advanceStep(step *protocol.ModelStep) {
 func (downloader *Downloader) applyStep(current *application) {
 	current.isRunning = true
 	step := &current.step
-	manifest := downloader.plan.Manifest
 	base := model.TrainingState{Model: current.inputs[step.Base], OptimizerState: current.inputs[step.BaseState]}
 	aggregate := current.inputs[step.Aggregate]
 	downloader.Host.Go(func() func() {
-		next, err := step.Apply(manifest, base, aggregate)
+		next, err := step.Apply(current.manifest, base, aggregate)
 		return func() {
 			downloader.application = nil
 			downloader.RequestUpdate(0)

@@ -23,8 +23,8 @@ func (service *Service) newDownloader() *artifact.Downloader {
 func (service *Service) fetchArtifacts(computedDigests []wire.Digest) {
 	state := service.GetState()
 	plan := artifact.Plan{
-		Computed: computedDigests, Steps: state.StudyState.Steps, Manifest: &state.Study.Manifest,
-		Threshold: state.Committee.GetThreshold(),
+		Computed: computedDigests, Threshold: state.Committee.GetThreshold(),
+		Lineages: []artifact.Lineage{{Manifest: &state.Study.Manifest, Steps: state.StudyState.Steps}},
 	}
 	plan.Digests, plan.MaxSizeBytes = service.ListArtifacts()
 	plan.Digests = slices.DeleteFunc(plan.Digests, service.Artifacts.Has)
