@@ -332,6 +332,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Behind a light gateway, a round that a replaced key had earned stayed `unknown`](bug-light-gateway-rejects-replaced-key.md) | |
 | [A light gateway reported 0 verdicts for its convicted hospital](bug-light-gateway-reported-no-verdict.md) | |
 | [One validator made a light gateway state a late upload deadline](bug-light-gateway-stated-a-late-deadline.md) | |
+| [A long catch-up repeats the model's download (open)](bug-long-catch-up-repeats-downloads.md) | |
 | [`load_arrays` used another order than the consortium](bug-load-arrays-ignored-natural-order.md) | |
 | [An auditor without `--models` could read openings and rosters](bug-log-only-auditor-read-openings.md) | |
 | [A replaced key that only the log held was accepted under a new name](bug-logged-key-under-a-new-name.md) | |

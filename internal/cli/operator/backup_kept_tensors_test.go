@@ -35,9 +35,10 @@ func replaceWithAdapterModel(t *testing.T, directory string, disk *store.Disk, b
 	requireNoError(t, err)
 	disk.DeleteBlob(artifact.GetBlobName(state.StudyState.Model))
 	cache := artifact.NewCache(inlineHost{}, disk)
-	cache.Manifest, err = model.InferManifest(file, model.InferOptions{})
+	manifest, err := model.InferManifest(file, model.InferOptions{})
 	requireNoError(t, err)
-	file, err = cache.Manifest.Canonicalize(file)
+	cache.Manifests = []*model.Manifest{manifest}
+	file, err = manifest.Canonicalize(file)
 	requireNoError(t, err)
 	cache.Write(state.StudyState.Model, file, func() {})
 }
