@@ -14,6 +14,8 @@ var bodyTypes = map[string]reflect.Type{
 	auditlog.TypeRoster:           reflect.TypeFor[auditlog.Roster](),
 	auditlog.TypeContribution:     reflect.TypeFor[auditlog.Contribution](),
 	auditlog.TypeRoundResult:      reflect.TypeFor[auditlog.RoundResult](),
+	auditlog.TypeProposal:         reflect.TypeFor[auditlog.Proposal](),
+	auditlog.TypeAcceptance:       reflect.TypeFor[auditlog.Acceptance](),
 	auditlog.TypeDecision:         reflect.TypeFor[auditlog.Decision](),
 	auditlog.TypeHospital:         reflect.TypeFor[auditlog.Hospital](),
 	auditlog.TypeWorkstation:      reflect.TypeFor[auditlog.Workstation](),

@@ -10,66 +10,47 @@ import (
 
 // accountant recomputes the budget of differential privacy from the outcomes of the rounds.
 type accountant struct {
-	// Terms are those of the latest round, with a zero SpentRho. They are zero without differential privacy.
-	Terms differential.Budget
-	// Unit is that of SpentRho, also under a later policy.
-	Unit     differential.Unit
+	// Delta is that of the latest round with differential privacy.
+	Delta    float64
 	SpentRho differential.Decimal
-	// HasDecision is set from an applied proposal until the next round opens.
-	HasDecision bool
+	// UncoveredReleaseCount is that of PrivacyReport.
+	UncoveredReleaseCount int64
 }
 
-// getTerms returns accountant.Terms for budget, which may be nil.
-func getTerms(budget *differential.Budget) (terms differential.Budget) {
-	if budget != nil {
-		terms = *budget
-		terms.SpentRho = 0
-	}
-	return terms
-}
-
-func (accountant *accountant) openRound(opening *auditlog.RoundOpen) error {
-	terms := getTerms(opening.Budget)
-	if terms != accountant.Terms && !accountant.HasDecision {
-		return fmt.Errorf("round %d has the privacy terms %+v without a vote, expected %+v",
-			opening.Round, terms, accountant.Terms)
-	}
-	accountant.Terms = terms
-	accountant.HasDecision = false
-	if opening.Budget == nil {
-		return nil
-	}
-	accountant.Unit = cmp.Or(accountant.Unit, terms.Unit)
-	if terms.RoundRho == 0 || terms.Unit != accountant.Unit || opening.Budget.SpentRho != accountant.SpentRho {
-		return fmt.Errorf("round %d opens with the privacy budget %+v, expected a positive round_rho, "+
-			"privacy_unit=%s and spent_rho=%v", opening.Round, *opening.Budget, accountant.Unit, accountant.SpentRho)
-	}
-	return nil
-}
-
-// endRound charges each round that is not aborted. An aborted one pays if the ledger says that it may have released.
-func (accountant *accountant) endRound(result *auditlog.RoundResult) error {
-	terms := accountant.Terms
-	if getTerms(result.Budget) != terms {
-		return fmt.Errorf("round %d ends with the privacy terms %+v, expected %+v",
-			result.Round, getTerms(result.Budget), terms)
-	}
-	if result.Budget == nil {
-		return nil
-	}
-	if result.Outcome == auditlog.OutcomeAborted && result.Budget.SpentRho == accountant.SpentRho {
-		return nil
-	}
-	accountant.SpentRho += terms.RoundRho
+// checkBudget requires that stated, which may be nil, has the terms of the genesis file and the applied proposals.
+func (study *studyState) checkBudget(round uint64, stated *differential.Budget, verb string) error {
+	expected := study.Settings.GetBudget(study.Accountant.SpentRho)
 	switch {
-	case accountant.SpentRho > terms.MaxRho:
-		return fmt.Errorf("round %d is a release beyond the privacy budget: spent_rho=%v, expected at most max_rho=%v",
-			result.Round, accountant.SpentRho, terms.MaxRho)
-	case result.Budget.SpentRho != accountant.SpentRho:
-		return fmt.Errorf("round %d ends with spent_rho=%v, expected %v",
-			result.Round, result.Budget.SpentRho, accountant.SpentRho)
+	case stated == nil && expected == nil:
+		return nil
+	case stated == nil || expected == nil || *stated != *study.Settings.GetBudget(stated.SpentRho):
+		return fmt.Errorf("round %d %s with the privacy terms %+v without a vote for them, expected %+v",
+			round, verb, stated, expected)
+	case stated.SpentRho != expected.SpentRho || stated.RoundRho == 0:
+		return fmt.Errorf("round %d %s with spent_rho=%v, expected %v and a positive round_rho",
+			round, verb, stated.SpentRho, expected.SpentRho)
 	}
 	return nil
+}
+
+// chargeRound charges each round that is not aborted. An aborted one pays if the ledger says that it may have released.
+func (study *studyState) chargeRound(result *auditlog.RoundResult) error {
+	accountant := &study.Accountant
+	settings := &study.Settings
+	isAborted := result.Outcome == auditlog.OutcomeAborted
+	if settings.IsDifferential() {
+		accountant.Delta = settings.GetDelta()
+	} else if !isAborted {
+		accountant.UncoveredReleaseCount++
+	}
+	if result.Budget != nil && (!isAborted || result.Budget.SpentRho != accountant.SpentRho) {
+		accountant.SpentRho += settings.RoundRho
+		if settings.IsDifferential() && accountant.SpentRho > settings.MaxRho {
+			return fmt.Errorf("round %d is a release beyond the privacy budget: spent_rho=%v, expected at most "+
+				"max_rho=%v", result.Round, accountant.SpentRho, settings.MaxRho)
+		}
+	}
+	return study.checkBudget(result.Round, result.Budget, "ends")
 }
 
 // PrivacyReport states the differential privacy of all releases with noise together.
@@ -84,17 +65,19 @@ type PrivacyReport struct {
 	UncoveredReleaseCount int64 `json:"uncovered_releases"`
 }
 
-// newReport returns nil if no round had differential privacy.
-func (accountant *accountant) newReport(delta float64, uncoveredReleaseCount int64) *PrivacyReport {
-	if accountant.Unit == "" {
+// newPrivacyReport returns nil if no round had differential privacy.
+func (study *studyState) newPrivacyReport() *PrivacyReport {
+	accountant := &study.Accountant
+	if study.Settings.PrivacyUnit == "" {
 		return nil
 	}
+	delta := cmp.Or(study.Settings.Delta, accountant.Delta)
 	if !(delta >= differential.MinDelta && delta <= differential.MaxDelta) {
 		delta = differential.DefaultDelta
 	}
 	return &PrivacyReport{
-		Unit: string(accountant.Unit), SpentRho: accountant.SpentRho.GetValue(), Delta: delta,
+		Unit: string(study.Settings.PrivacyUnit), SpentRho: accountant.SpentRho.GetValue(), Delta: delta,
 		Epsilon:               differential.FormatEpsilon(accountant.SpentRho, delta),
-		UncoveredReleaseCount: uncoveredReleaseCount,
+		UncoveredReleaseCount: accountant.UncoveredReleaseCount,
 	}
 }

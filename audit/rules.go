@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -54,7 +53,13 @@ type ledgerState struct {
 	RosterCount, CreditCount int
 	SampleCount              uint64
 	Adjustments              adjustments
-	Accountant               accountant
+	Credits                  roundCredits
+	// Studies also holds those that have ended, by ID.
+	Studies map[uint32]*studyState
+	// Proposals holds the change of each open proposal as JSON, by ID.
+	Proposals map[uint64][]byte
+	// Replacement is zero unless the latest entry has replaced a model.
+	Replacement modelReplacement
 	// HospitalSampleCounts splits SampleCount by hospital.
 	HospitalSampleCounts map[string]uint64
 	// genesisSettings give the default sample quota until the log states each quota.
@@ -76,7 +81,12 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 		Hospitals: map[string]auditlog.Hospital{}, Workstations: map[string]*enrollment{},
 		genesisSettings: genesis.parsed.Membership.Settings, investigations: map[uint64]*investigation{},
 	}
-	state.Accountant.Terms = getTerms(state.genesisSettings.GetBudget(0))
+	founding := &genesis.parsed.Membership
+	state.Proposals = map[uint64][]byte{}
+	state.Studies = map[uint32]*studyState{0: {
+		Settings: founding.Settings, Configuration: founding.Configuration, Model: genesis.parsed.Model,
+		FrozenWeights: map[wire.Digest]map[string]uint32{},
+	}}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.Hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
@@ -94,8 +104,13 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 }
 
 func (state *ledgerState) applyEntry(entry entry) error {
+	state.Replacement = modelReplacement{}
 	if entry.body == nil && state.Stage != stageStart {
 		return nil
+	}
+	// A proposal has no effect before its decision, and may also lie within an investigation.
+	if proposal, isProposal := entry.body.(*auditlog.Proposal); isProposal && state.Stage != stageStart {
+		return state.openProposal(proposal)
 	}
 	if auditlog.IsOfEarlierRound(entry.Type) {
 		return state.applyFinding(entry)
@@ -126,7 +141,10 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	case *auditlog.HospitalSketch:
 		return state.recordSketch(body)
 	case *auditlog.Decision:
-		return state.checkDecision(body)
+		return state.closeProposal(body)
+	case *auditlog.Acceptance:
+		study := state.Studies[0]
+		study.Acceptances = study.Acceptances.Insert(body.Hospital, body.Acceptance)
 	case *auditlog.Hospital:
 		state.Hospitals[body.Hospital] = *body
 	case *auditlog.Workstation:
@@ -151,7 +169,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 		return fmt.Errorf("round %d has update_bits=%d with %d mask layers, expected none, or %d with one",
 			opening.Round, opening.UpdateBits, opening.MaskLayerCount, membership.PackedUpdateBits)
 	}
-	if err := cmp.Or(state.checkInvestigations(), state.Accountant.openRound(opening)); err != nil {
+	if err := cmp.Or(state.checkInvestigations(), state.getRoundStudy().checkBudget(opening.Round, opening.Budget, "opens")); err != nil {
 		return err
 	}
 	state.Domain.Round = opening.Round
@@ -163,7 +181,8 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 	state.RoundEpoch = opening.Epoch
 	state.RoundProtocol = state.Protocol
 	state.MaskLayerCount = opening.MaskLayerCount
-	return nil
+	state.Credits = newRoundCredits(&state.getRoundStudy().Settings)
+	return state.checkModel(opening.ModelDigest, false)
 }
 
 // checkPosition enforces the order of a round. Members change only between rounds, so a key is fixed within one.
@@ -217,6 +236,9 @@ func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
 	}
 	// The upgrade from protocols 1 and 2 cancels a due investigation.
 	state.IsAfterFailure = state.IsAfterFailure && state.Protocol > 2
+	if upgrade.Protocol == firstPolicyProtocol {
+		state.Studies[0].startPolicies()
+	}
 	state.Protocol = upgrade.Protocol
 	state.CanReopen = state.Stage == stageCheckIn
 	return nil
@@ -243,7 +265,7 @@ func (state *ledgerState) creditContribution(contribution *auditlog.Contribution
 	workstation.LastCreditedRound = contribution.Round
 	workstation.LastBinding = contribution.BatchBinding
 	state.CreditCount++
-	if err := state.countAdjustments(contribution); err != nil {
+	if err := cmp.Or(state.countAdjustments(contribution), state.checkConsent(contribution)); err != nil {
 		return err
 	}
 	state.SampleCount += uint64(contribution.SampleCount)
@@ -265,30 +287,11 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 	case result.Time.Before(state.Time) && state.RoundProtocol < firstCorrectingProtocol:
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.Time)
 	}
-	if err := cmp.Or(state.checkAdjustments(result), state.Accountant.endRound(result)); err != nil {
+	err := cmp.Or(state.checkAdjustments(result), state.getRoundStudy().chargeRound(result), state.checkRelease(result),
+		state.checkModel(result.ModelDigest, result.IsModelApplied))
+	if err != nil {
 		return err
 	}
 	state.Stage, state.Time = stageEnded, result.Time
 	return state.recordTrigger(result)
-}
-
-func (state *ledgerState) checkDecision(decision *auditlog.Decision) error {
-	var validatorCount, approvalCount int
-	for name, hospital := range state.RoundHospitals {
-		if !hospital.IsRemoved && !hospital.IsMember {
-			validatorCount++
-			if slices.Contains(decision.Approvers, name) {
-				approvalCount++
-			}
-		}
-	}
-	if quorum := identity.GetQuorum(validatorCount); decision.Outcome == auditlog.OutcomeApplied &&
-		approvalCount < quorum {
-		return fmt.Errorf("proposal %d is applied with the approval of %d hospitals, expected at least %d",
-			decision.Proposal, approvalCount, quorum)
-	}
-	if decision.Outcome == auditlog.OutcomeApplied {
-		state.Accountant.HasDecision = true
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -37,8 +36,6 @@ type Report struct {
 // A negative verdict wraps ErrTampered or ErrIncomplete.
 func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, error) {
 	report := &Report{}
-	var delta auditlog.Decimal
-	var uncoveredReleaseCount int64
 	countEntry := func(_ *replay, entry entry, _ []byte) {
 		switch body := entry.body.(type) {
 		case *auditlog.Contribution:
@@ -49,12 +46,7 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 			} else {
 				report.OverdueVerdictCount++
 			}
-		case *auditlog.RoundOpen:
-			delta = cmp.Or(body.Delta, delta)
 		case *auditlog.RoundResult:
-			if body.Budget == nil && body.Outcome != auditlog.OutcomeAborted {
-				uncoveredReleaseCount++
-			}
 			if body.IsSkipped() {
 				report.SkippedRoundCount++
 			}
@@ -70,7 +62,7 @@ func Verify(ctx context.Context, genesis *Genesis, directory string) (*Report, e
 	}
 	if err := replayDirectory(ctx, genesis, directory, countEntry, func(replay *replay) error {
 		report.Checkpoint, report.Epoch = newCheckpoint(replay.head), replay.head.Epoch
-		report.Privacy = replay.state.Accountant.newReport(delta.GetValue(), uncoveredReleaseCount)
+		report.Privacy = replay.state.Studies[0].newPrivacyReport()
 		report.WitnessedEntryCount = genesis.witnessed.size
 		names, err := replay.checkRedundantFiles(ctx)
 		if len(names) > 0 {

@@ -33,7 +33,8 @@ func classifyError(err error) (exitCode int, verdictName string) {
 func newAuditCommand() *cobra.Command {
 	return newGroupCommand("audit", "Copy the ledger's log, verify it offline and account by it",
 		newAuditSyncCommand(), newAuditVerifyCommand(), newAuditStatementCommand(), newAuditProveCommand(),
-		newAuditReceiptCommand(), newAuditCompressCommand(), newAuditWitnessCommand(), newAuditLogKeyCommand())
+		newAuditLineageCommand(), newAuditReceiptCommand(), newAuditCompressCommand(), newAuditWitnessCommand(),
+		newAuditLogKeyCommand())
 }
 
 // configureAuditCommand adds the flags and the output that all audit commands share.
@@ -129,8 +130,7 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 a witness has cosigned another 
 		}{"valid", verified}
 		var furtherLines string
 		if privacy := verified.Privacy; privacy != nil {
-			furtherLines = fmt.Sprintf("\nprivacy: epsilon %g at delta %g for each %s, which excludes %d releases "+
-				"without noise", privacy.Epsilon, privacy.Delta, privacy.Unit, privacy.UncoveredReleaseCount)
+			furtherLines = "\nprivacy: " + describePrivacyReport(privacy)
 		}
 		if verified.Warning != "" {
 			furtherLines += "\nwarning: " + verified.Warning

@@ -103,6 +103,8 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 type proposalDescription struct {
 	*governance.Proposal
 	Digest wire.Digest `json:"digest"`
+	// CurrentValues holds those that an open proposal would replace.
+	CurrentValues map[string]string `json:"current_values,omitempty"`
 	// Privacy states the policy under which the ledger trains if an open proposal is applied.
 	Privacy string `json:"privacy,omitzero"`
 	// Budget states the budget and the noise of differential privacy after an open proposal.
@@ -130,6 +132,7 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		description.Privacy = describePrivacy(overview.Settings.GetPrivacy())
 	}
 	if proposal.Round == 0 {
+		description.CurrentValues = listCurrentValues(&proposal.Change, overview)
 		description.Budget = describeNoise(overview, &proposal.Change)
 		description.Exposure = describeExposure(&proposal.Change, &overview.Settings)
 		description.Acceptance = describeAcceptance(&proposal.Change, overview.Acceptance.Policy)
@@ -140,6 +143,9 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 	return &report{description, func(table io.Writer) {
 		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\nchange\t%v\n",
 			id, description.Digest, formatChange(proposal.Change))
+		if len(description.CurrentValues) > 0 {
+			fmt.Fprintf(table, "replaces\t%s\n", formatAssignments(description.CurrentValues))
+		}
 		if description.Privacy != "" {
 			fmt.Fprintf(table, "privacy\t%s\n", description.Privacy)
 		}

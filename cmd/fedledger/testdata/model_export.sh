@@ -81,7 +81,11 @@ has_discarded_model() {
 wait_until has_discarded_model
 apply_change pause
 fedledger model list --directory north | grep '^[0-9]' > models.txt
-while read -r round _ digest _; do expect_export "$digest" --directory north --round "$round"; done < models.txt
+audit_log
+while read -r round _ digest _; do
+  expect_export "$digest" --directory north --round "$round"
+  expect_output "^model $digest" fedledger audit lineage exported.safetensors log
+done < models.txt
 
 # An export has every tied tensor, for strict loaders, and still gives the ledger's digest to 'inspect' and 'propose'.
 header='{"__metadata__":{"fedledger.tied":"{\"head\":\"v\"}"},"v":{"dtype":"F32","shape":[1],"data_offsets":[0,4]}}'
@@ -90,6 +94,9 @@ apply_change model tied.safetensors
 tied=$(get_current_digest)
 expect_export "$tied" --directory north
 grep -aq '"head":{"d' exported.safetensors
+expect_failure 'the log has no such model' fedledger audit lineage exported.safetensors log
+audit_log
+expect_output "^initial model ${tied:0:12}" fedledger audit lineage exported.safetensors log
 apply_change model second.safetensors
 apply_change model exported.safetensors
 [ "$(get_current_digest)" = "$tied" ]

@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// ErrUnknownModel reports a model file that no entry of the log names.
+var ErrUnknownModel = errors.New("the log has no such model")
+
+// Values of LineageStep.Kind.
+const (
+	// StepInitial is a model that was made outside the ledger, so the log proves nothing about its origin.
+	StepInitial = "initial"
+	// StepRestored makes an earlier model of the lineage the current one again, by a rollback or as a proposed model.
+	StepRestored = "restored"
+	// StepTrained is a series of applied rounds with the same configuration and privacy policy.
+	StepTrained = "trained"
+)
+
+// Lineage lists all that has made a model. Rounds that a rollback has discarded are not part of it.
+type Lineage struct {
+	ModelDigest string     `json:"model_digest"`
+	Checkpoint  Checkpoint `json:"checkpoint"`
+	// Steps is oldest first, and starts with StepInitial.
+	Steps []LineageStep `json:"steps"`
+}
+
+// LineageStep is one part of a Lineage.
+type LineageStep struct {
+	Kind string `json:"kind"`
+	// Rounds holds the applied rounds or, for the other kinds, the round at whose end the step took effect.
+	Rounds []uint64 `json:"rounds"`
+	// ModelDigest is that of the model after the step.
+	ModelDigest string `json:"model_digest"`
+	// The remaining fields need StepTrained.
+	Configuration map[string]string `json:"configuration,omitempty"`
+	// Privacy is the policy. It is empty before protocol 5.
+	Privacy string `json:"privacy,omitempty"`
+	// Budget is the cost of all releases up to the step's last round, discarded ones included.
+	Budget *PrivacyReport `json:"privacy_budget,omitempty"`
+	// Contributors is sorted by hospital.
+	Contributors []Contributor `json:"contributors,omitempty"`
+}
+
+// Contributor sums the contributions of one hospital.
+type Contributor struct {
+	Hospital          string `json:"hospital"`
+	ContributionCount uint64 `json:"contributions"`
+	SampleCount       uint64 `json:"samples"`
+}
+
+// TraceLineage verifies the whole log in directory, and returns the lineage of modelFile, a safetensors file. If several
+// steps have given the same model, the lineage ends with the first.
+func TraceLineage(ctx context.Context, genesis *Genesis, directory string, modelFile []byte) (*Lineage, error) {
+	manifest, err := model.InferManifest(modelFile, model.InferOptions{})
+	if err != nil {
+		return nil, err
+	}
+	// An export repeats tied tensors, and another program may have saved the file in another order.
+	canonical, err := manifest.Canonicalize(modelFile)
+	if err != nil {
+		return nil, err
+	}
+	graph := &modelGraph{
+		firstNodes: map[wire.Digest]*modelNode{}, nodes: map[modelKey]*modelNode{}, pending: contributorSums{},
+	}
+	graph.addReplacement(0, modelReplacement{Model: modelKey{Digest: genesis.parsed.Model}})
+	lineage := &Lineage{}
+	err = replayDirectory(ctx, genesis, directory, graph.visitEntry, func(replay *replay) error {
+		digest := wire.HashBytes(canonical)
+		last := cmp.Or(graph.firstNodes[wire.HashBytes(modelFile)], graph.firstNodes[digest])
+		if last == nil {
+			return fmt.Errorf("%w: the file has the digest %v, and the copy ends in round %d",
+				ErrUnknownModel, digest, replay.state.Domain.Round)
+		}
+		*lineage = Lineage{last.ModelDigest, newCheckpoint(replay.head), last.listSteps()}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return lineage, nil
+}
+
+// modelNode is a step of one round.
+type modelNode struct {
+	LineageStep
+	parent *modelNode
+}
+
+// modelKey identifies the target of a rollback.
+type modelKey struct {
+	Round  uint64
+	Digest wire.Digest
+}
+
+// modelReplacement makes Model the current one without a round. Only a rollback has its Round.
+type modelReplacement struct {
+	Model      modelKey
+	IsRollback bool
+}
+
+// modelGraph holds each model of a log with its predecessor.
+type modelGraph struct {
+	current    *modelNode
+	nodes      map[modelKey]*modelNode
+	firstNodes map[wire.Digest]*modelNode
+	// pending holds the contributions to the round in progress.
+	pending contributorSums
+}
+
+func (graph *modelGraph) visitEntry(replay *replay, entry entry, _ []byte) {
+	state := replay.state
+	switch body := entry.body.(type) {
+	case *auditlog.Contribution:
+		graph.pending.addContributor(Contributor{body.Hospital, 1, uint64(body.SampleCount)})
+	case *auditlog.RoundResult:
+		if body.IsModelApplied {
+			study := state.getRoundStudy()
+			graph.addNode(graph.current, body.Round, body.ModelDigest, LineageStep{
+				Kind: StepTrained, Configuration: study.Configuration, Privacy: string(study.Settings.Privacy),
+				Budget: study.newPrivacyReport(), Contributors: graph.pending.listSorted(),
+			})
+		}
+		clear(graph.pending)
+	}
+	if state.Replacement != (modelReplacement{}) {
+		graph.addReplacement(entry.Round, state.Replacement)
+	}
+}
+
+// addReplacement continues the lineage of the new model, if the log has one.
+func (graph *modelGraph) addReplacement(round uint64, replacement modelReplacement) {
+	parent := graph.firstNodes[replacement.Model.Digest]
+	// A round can change the optimizer's state without the model, so the round of a rollback's target matters.
+	if replacement.IsRollback {
+		parent = cmp.Or(graph.nodes[replacement.Model], parent)
+	}
+	step := LineageStep{Kind: StepInitial}
+	if parent != nil {
+		step.Kind = StepRestored
+	}
+	graph.addNode(parent, round, replacement.Model.Digest, step)
+}
+
+func (graph *modelGraph) addNode(parent *modelNode, round uint64, digest wire.Digest, step LineageStep) {
+	step.Rounds = []uint64{round}
+	step.ModelDigest = digest.String()
+	graph.current = &modelNode{step, parent}
+	graph.nodes[modelKey{round, digest}] = graph.current
+	graph.firstNodes[digest] = cmp.Or(graph.firstNodes[digest], graph.current)
+}
+
+// listSteps merges the consecutive rounds that differ only in their contributors.
+func (node *modelNode) listSteps() (steps []LineageStep) {
+	var sums []contributorSums
+	for ; node != nil; node = node.parent {
+		last := len(steps) - 1
+		if last >= 0 && node.Kind == StepTrained && steps[last].Kind == StepTrained &&
+			node.Privacy == steps[last].Privacy && maps.Equal(node.Configuration, steps[last].Configuration) {
+			steps[last].Rounds = append(steps[last].Rounds, node.Rounds...)
+		} else {
+			steps = append(steps, node.LineageStep)
+			sums = append(sums, contributorSums{})
+		}
+		for _, contributor := range node.Contributors {
+			sums[len(sums)-1].addContributor(contributor)
+		}
+	}
+	for index := range steps {
+		slices.Reverse(steps[index].Rounds)
+		steps[index].Contributors = sums[index].listSorted()
+	}
+	slices.Reverse(steps)
+	return steps
+}
+
+// contributorSums is indexed by a Contributor without its counts.
+type contributorSums map[Contributor]Contributor
+
+func (sums contributorSums) addContributor(added Contributor) {
+	key := added
+	key.ContributionCount = 0
+	key.SampleCount = 0
+	added.ContributionCount += sums[key].ContributionCount
+	added.SampleCount += sums[key].SampleCount
+	sums[key] = added
+}
+
+func (sums contributorSums) listSorted() []Contributor {
+	return slices.SortedStableFunc(maps.Values(sums), func(left, right Contributor) int {
+		return cmp.Compare(left.Hospital, right.Hospital)
+	})
+}

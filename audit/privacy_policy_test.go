@@ -1,0 +1,182 @@
+package audit
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// policyLog is a testLog of protocol 5 that stands between two rounds.
+type policyLog struct {
+	*testLog
+	model         wire.Digest
+	proposalCount uint64
+	// editEntry, unless nil, forges each entry of a round.
+	editEntry func(entry any)
+}
+
+// newPolicyLog founds 8 workstations under privacy=exact, unless editGenesis changes that.
+func newPolicyLog(editGenesis func(*membership.Genesis)) *policyLog {
+	genesis := newTestGenesis(8)
+	genesis.parsed.Version = membership.GenesisVersion
+	genesis.parsed.Membership.Settings.Privacy = membership.PrivacyExact
+	editGenesis(genesis.parsed)
+	log := newTestLog(genesis)
+	log.entries = log.entries[:1]
+	log.domain.Round = 0
+	return &policyLog{testLog: log, model: genesis.parsed.Model}
+}
+
+func (log *policyLog) appendEdited(entry any) {
+	if log.editEntry != nil {
+		log.editEntry(entry)
+	}
+	log.appendEntry(reflect.ValueOf(entry).Elem().Interface())
+}
+
+// runRound credits the workstations at indexes, and publishes nextModel or, if that is zero, aborts.
+func (log *policyLog) runRound(nextModel wire.Digest, indexes ...int) *policyLog {
+	log.domain.Round++
+	log.appendEdited(&auditlog.RoundOpen{
+		Header: log.newHeader(auditlog.TypeRoundOpen), Epoch: log.domain.Epoch, ModelDigest: log.model,
+	})
+	log.appendEdited(&auditlog.Roster{Header: log.newHeader(auditlog.TypeRoster), WorkstationCount: 8})
+	result := &auditlog.RoundResult{
+		Header: log.newHeader(auditlog.TypeRoundResult), Outcome: auditlog.OutcomeAborted,
+		ContributionCount: len(indexes), DropoutCount: 8 - len(indexes),
+		SampleCount: uint64(len(indexes)) * testSampleCount,
+	}
+	for _, index := range indexes {
+		key := deriveKey(getWorkstationName(index))
+		contribution := log.newContribution(getWorkstationName(index), getHospitalName(index%4), key)
+		log.appendEdited(&contribution)
+		result.AddContribution(&contribution)
+	}
+	if nextModel != (wire.Digest{}) {
+		result.Outcome = auditlog.OutcomePublished
+		result.IsModelApplied = true
+		log.model = nextModel
+	}
+	result.ModelDigest = log.model
+	log.appendEdited(result)
+	return log
+}
+
+// vote applies change at the end of the last round.
+func (log *policyLog) vote(change governance.Change) *policyLog {
+	log.proposalCount++
+	log.entries = slices.Insert(log.entries, len(log.entries)-1, auditlog.FormatEntry(auditlog.Proposal{
+		Header: log.newHeader(auditlog.TypeProposal), Proposal: log.proposalCount, Change: auditlog.FormatEntry(change),
+	}))
+	log.appendEntry(auditlog.Decision{
+		Header: log.newHeader(auditlog.TypeDecision), Proposal: log.proposalCount, Outcome: auditlog.OutcomeApplied,
+		Approvers: log.signers[:3],
+	})
+	if change.ReplacesModel() {
+		log.model = change.Model
+	}
+	return log
+}
+
+func (log *policyLog) voteSettings(values map[string]string) *policyLog {
+	return log.vote(governance.Change{Kind: governance.SetSettings, Settings: values})
+}
+
+func (log *policyLog) accept(hospitalIndex int, privacy membership.Privacy) *policyLog {
+	name := getHospitalName(hospitalIndex)
+	acceptance := membership.SignAcceptance(deriveKey(name), log.domain.Ledger, membership.Policy{Privacy: privacy}, 1)
+	log.appendEntry(auditlog.Acceptance{
+		Header: log.newHeader(auditlog.TypeAcceptance), Hospital: name, Acceptance: *acceptance,
+	})
+	return log
+}
+
+func (log *policyLog) forge(editEntry func(entry any)) *policyLog {
+	log.editEntry = editEntry
+	return log
+}
+
+// requireVerdicts verifies each log, and requires that its error has the text of its key, unless that starts with
+// "valid".
+func requireVerdicts(t *testing.T, logs map[string]*policyLog) {
+	for expected, log := range logs {
+		t.Run(expected, func(t *testing.T) {
+			_, err := Verify(t.Context(), log.genesis, log.writeDirectory(t))
+			if strings.HasPrefix(expected, "valid") {
+				requireSuccess(t, err)
+			} else {
+				requireError(t, err, ErrTampered, expected)
+			}
+		})
+	}
+}
+
+var trainedModel = wire.Digest{1}
+
+func newCohortLog() *policyLog {
+	return newPolicyLog(func(genesis *membership.Genesis) {
+		genesis.Model = wire.Digest{9}
+		genesis.Membership.Settings.Privacy = membership.PrivacyCohort
+		genesis.Membership.Settings.Cohort = "workstation-0,workstation-1,workstation-2"
+	}).runRound(trainedModel, 0, 1, 2)
+}
+
+func TestCohortAndAcceptancesAreVerified(t *testing.T) {
+	exact := map[string]string{"privacy": "exact"}
+	requireVerdicts(t, map[string]*policyLog{
+		"valid after an abort":       newCohortLog().runRound(wire.Digest{}, 0, 1).runRound(trainedModel, 2, 1, 0),
+		"2 of the cohort's 3":        newCohortLog().runRound(trainedModel, 0, 1),
+		"but is not in the cohort":   newCohortLog().runRound(trainedModel, 0, 1, 3),
+		"valid with an acceptance":   newCohortLog().voteSettings(exact).accept(3, "exact").runRound(trainedModel, 3),
+		`"hospital-2" is credited u`: newCohortLog().voteSettings(exact).accept(3, "exact").runRound(trainedModel, 2),
+		"has accepted only": newCohortLog().voteSettings(map[string]string{"cohort": "workstation-0"}).
+			runRound(trainedModel, 0),
+		"other weights": newCohortLog().forge(func(entry any) {
+			if contribution, isContribution := entry.(*auditlog.Contribution); isContribution {
+				contribution.Weight = 7
+			}
+		}).runRound(trainedModel, 0, 1, 2),
+	})
+}
+
+func TestModelChangesOnlyByAggregateOrDecision(t *testing.T) {
+	requireVerdicts(t, map[string]*policyLog{
+		"round 2 has the model 02": newCohortLog().forge(func(entry any) {
+			if opening, isOpening := entry.(*auditlog.RoundOpen); isOpening {
+				opening.ModelDigest = wire.Digest{2}
+			}
+		}).runRound(trainedModel, 0, 1, 2),
+		"round 2 has the model 03": newCohortLog().forge(func(entry any) {
+			if result, isResult := entry.(*auditlog.RoundResult); isResult {
+				result.ModelDigest = wire.Digest{3}
+			}
+		}).runRound(wire.Digest{}),
+	})
+}
+
+func TestNewPrivacyTermsEqualTheProposal(t *testing.T) {
+	newLog := func(statedMaxRho differential.Decimal) *policyLog {
+		log := newPolicyLog(func(*membership.Genesis) {}).runRound(wire.Digest{}).voteSettings(map[string]string{
+			"privacy": "differential", "privacy_unit": "patient", "round_rho": "0.5", "max_rho": "1",
+		})
+		budget := &differential.Budget{Unit: differential.Patient, RoundRho: differential.One / 2, MaxRho: statedMaxRho}
+		return log.forge(func(entry any) {
+			switch entry := entry.(type) {
+			case *auditlog.RoundOpen:
+				entry.Budget = budget
+			case *auditlog.RoundResult:
+				entry.Budget = budget
+			}
+		}).runRound(wire.Digest{})
+	}
+	requireVerdicts(t, map[string]*policyLog{
+		"valid": newLog(differential.One), "without a vote for them": newLog(2 * differential.One),
+	})
+}
