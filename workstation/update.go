@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/layerproof"
+	"tavora.example/fedledger/internal/transport"
 )
 
 // ErrReleased reports a submission of an update after Release.
@@ -138,6 +139,9 @@ func (update *Update) changeState(change func()) {
 func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Receipt, error) {
 	round := update.round.GetNumber()
 	pool := attempt.client.pool
+	ctx = transport.WithProgressHandler(ctx, func(transport.Progress) {
+		pool.reportEvent(attempt.state.RecordQueueProgress)
+	})
 	response, err := update.beginUpload(ctx, attempt)
 	if err == nil && response.Proof == nil {
 		pool.reportEvent(attempt.state.RecordUploadStart)

@@ -71,7 +71,8 @@ type Heartbeat struct {
 	// longer.
 	IsStarved bool
 	// ReceivedCount is the number of messages that a validator has read from this connection. For a client that waits
-	// for a model, it is 1 if the gateway has received chunks from its peers since the last heartbeat.
+	// for a model, it is 1 if the gateway has received chunks from its peers since the last heartbeat. For one that
+	// uploads or waits to, it is 1 if any upload has advanced.
 	ReceivedCount uint64
 	// Grant is nil if it has not changed.
 	Grant *pacing.Grant

@@ -6,7 +6,7 @@ import "context"
 type Progress uint8
 
 const (
-	// ProgressFetching is a heartbeat of a gateway that has received chunks from its peers since the last one.
+	// ProgressFetching is a heartbeat of a gateway that has received data for which the request waits.
 	ProgressFetching Progress = iota
 	// ProgressBody is the start of the response's body. The silence timeout covers the rest of it.
 	ProgressBody

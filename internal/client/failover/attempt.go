@@ -119,6 +119,15 @@ func (attempt *Attempt) RecordSilence(now time.Time, isSilent bool) {
 	}
 }
 
+// RecordQueueProgress reports that the gateway receives uploads. Until this one is complete, an own gateway then gets
+// more time, because an upload to any other would cross the same local network.
+func (attempt *Attempt) RecordQueueProgress(now time.Time) {
+	request := &attempt.operation.request
+	if attempt.IsAtOwnGateway() && attempt.receiptDeadline.IsZero() && now.Before(request.PhaseEnd) {
+		attempt.extendDeadline(now, request.Timeout)
+	}
+}
+
 // RecordUploadStart reports that the gateway has accepted the update.
 func (attempt *Attempt) RecordUploadStart(now time.Time) {
 	attempt.isAccepted = true

@@ -59,3 +59,22 @@ func TestCheckInStaysAtASlowOwnGatewayAfterThePhase(t *testing.T) {
 	checkIn.runFor(22 * time.Second)
 	checkIn.requireSteps(t, "0@0s 1@21s")
 }
+
+func TestUploadStaysInTheQueueOfAnOwnGatewayWhileThatAdvances(t *testing.T) {
+	const phaseLength, gracePeriod, holdTime = 60 * time.Second, 10 * time.Second, 30 * time.Second
+	for progressTime, expectedSteps := range map[time.Duration]string{
+		0: "0@0s 1@45s", 40 * time.Second: "0@0s 1@49s", time.Hour: "0@0s 1@1m30s",
+	} {
+		driver := newScriptedDriver(4)
+		request := Request{Round: 1, Timeout: gracePeriod, MaxHoldTime: holdTime, PhaseEnd: startTime.Add(phaseLength)}
+		queued := &upload{scriptedDriver: driver, operation: driver.machine.StartOperation(request)}
+		queued.runFor(0)
+		for len(queued.attempts) == 1 {
+			if queued.now.Sub(startTime) < progressTime {
+				queued.attempts[0].RecordQueueProgress(queued.now)
+			}
+			queued.runFor(time.Second)
+		}
+		queued.requireSteps(t, expectedSteps)
+	}
+}

@@ -40,6 +40,7 @@ const (
 
 	// maxOwnUploadCount uploads of the own hospital compete for the processor, so that heartbeats are not late. After
 	// StallTimeout one counts only while it waits for the spool, and not for its own link (journal/update-spool.md).
+	// It is also the minimum of the uploadLimit on a link without congestion.
 	maxOwnUploadCount = 64
 	// maxRemoteUploadCount uploads of a remote hospital run at once at each of its up to 8 gateways. When 38 shared one
 	// link, congestion control starved some of them for longer than all the others took (journal/failover.md).

@@ -29,6 +29,7 @@ type Gateway struct {
 	storage     *uploadStorage
 	deliverer   *deliverer
 	sealer      *sealer
+	ownUploads  uploadLimit
 	// fetcher gets the shards of the heads that were made before a restart.
 	fetcher *repair.Fetcher
 	// wasWorkWidespread is set once f+1 validators have been busy after the deadline.

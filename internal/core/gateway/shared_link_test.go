@@ -1,23 +1,24 @@
 package gateway_test
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
-// The uploads share one link, so further ones add no throughput. Hundreds of TCP connections on it lose so many packets
-// that their workstations leave the gateway (journal/bug-uploads-congest-the-local-network.md).
-func TestGatewayLimitsOwnUploadsThatShareASaturatedLink(t *testing.T) {
-	const workstationCount, maxUploadCount, linkBytesPerStep = 140, 128, 32
-	const stepInterval, stepCount = 200 * time.Millisecond, 20
+// steppedUploads holds the uploads that the gateway has accepted.
+type steppedUploads struct {
+	uploads           []session.Upload
+	sendByteFunctions []func() (struct{}, bool)
+}
+
+func requestOwnUploads(t *testing.T, workstationCount int) (*nodetest.Cluster, *steppedUploads) {
 	cluster := nodetest.NewCluster(t, 4, workstationCount, useLongPhase, func(settings *membership.Settings) {
 		settings.MinSurvivorFraction = 0.01
 	})
@@ -25,7 +26,7 @@ func TestGatewayLimitsOwnUploadsThatShareASaturatedLink(t *testing.T) {
 		cluster.Workstations[3*workstationCount])
 	cluster.CheckIn(members...)
 	cluster.Mask(members[0])
-	var sendByteFunctions []func() (struct{}, bool)
+	started := &steppedUploads{}
 	for _, own := range members[:workstationCount] {
 		session := own.Home.Node.OpenSession(own.Key.GetPublicKey())
 		request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
@@ -38,19 +39,50 @@ func TestGatewayLimitsOwnUploadsThatShareASaturatedLink(t *testing.T) {
 				_, _ = session.GetUpload().ReadFrom(steppedReader(yield))
 			})
 			t.Cleanup(stop)
-			sendByteFunctions = append(sendByteFunctions, sendByte)
+			started.sendByteFunctions = append(started.sendByteFunctions, sendByte)
+			started.uploads = append(started.uploads, session.GetUpload())
 		})
 	}
+	return cluster, started
+}
+
+// The uploads share one link, so further ones add no throughput. Hundreds of TCP connections on it lose so many packets
+// that their workstations leave the gateway (journal/bug-uploads-congest-the-local-network.md).
+func TestGatewayLimitsOwnUploadsThatShareASaturatedLink(t *testing.T) {
+	const workstationCount, maxUploadCount, linkBytesPerStep = 140, 128, 32
+	const stepInterval, stepCount = 200 * time.Millisecond, 20
+	cluster, started := requestOwnUploads(t, workstationCount)
 	for stepIndex := range stepCount {
 		cluster.RunFor(stepInterval)
 		for byteIndex := range linkBytesPerStep {
-			sendByteFunctions[(stepIndex*linkBytesPerStep+byteIndex)%len(sendByteFunctions)]()
+			started.sendByteFunctions[(stepIndex*linkBytesPerStep+byteIndex)%len(started.sendByteFunctions)]()
 		}
 	}
-	knownissue.ExpectFailure(t, "uploads congest the hospital's local network", func() error {
-		if uploadCount := len(sendByteFunctions); uploadCount > maxUploadCount {
-			return fmt.Errorf("%d uploads are in progress, expected at most %d", uploadCount, maxUploadCount)
+	if uploadCount := len(started.sendByteFunctions); uploadCount > maxUploadCount {
+		t.Errorf("%d uploads are in progress, expected at most %d", uploadCount, maxUploadCount)
+	}
+}
+
+func TestCongestedLinkGetsNoFurtherUploadAndRestartsTheStalledOnes(t *testing.T) {
+	const workstationCount, firstCount, advancingCount = 140, 64, 32
+	const stepInterval, stepCount = 200 * time.Millisecond, 25
+	cluster, started := requestOwnUploads(t, workstationCount)
+	cluster.RunFor(stepInterval)
+	for _, sendByte := range started.sendByteFunctions {
+		sendByte()
+	}
+	for range stepCount {
+		for _, sendByte := range started.sendByteFunctions[:advancingCount] {
+			sendByte()
 		}
-		return nil
-	})
+		cluster.RunFor(stepInterval)
+	}
+	if uploadCount := len(started.uploads); uploadCount > firstCount*3/2 {
+		t.Errorf("%d uploads have started, expected at most %d", uploadCount, firstCount*3/2)
+	}
+	for index, upload := range started.uploads[:firstCount] {
+		if actual, expected := upload.NeedsNewConnection(), index >= advancingCount; actual != expected {
+			t.Errorf("NeedsNewConnection of upload %d is %t, expected %t", index, actual, expected)
+		}
+	}
 }

@@ -18,11 +18,14 @@ type Upload struct {
 	domain         wire.Domain
 	parameterCount int
 	receivedBytes  atomic.Int64
+	// limit is nil for a remote upload.
+	limit *uploadLimit
 	// isReleased is set once the gateway has dropped the submission, hasReader from the start of ReadFrom on, and
 	// isReading until its end.
 	isReleased, hasReader, isReading atomic.Bool
 	// isSpooling is set during each write to the update's file.
-	isSpooling atomic.Bool
+	isSpooling         atomic.Bool
+	needsNewConnection atomic.Bool
 
 	update *maskedUpdate
 	// isRead is set once all bytes are read. refusal is set instead if a value is invalid or the file has failed.
@@ -42,6 +45,12 @@ type Upload struct {
 
 // GetSizeBytes returns the size of the masked update.
 func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.parameterCount }
+
+// NeedsNewConnection reports that the connection should be closed, so that the workstation repeats the upload.
+// It is safe for concurrent use.
+func (upload *Upload) NeedsNewConnection() bool {
+	return upload.needsNewConnection.Load() && upload.isReading.Load()
+}
 
 // ReadFrom reads GetSizeBytes bytes from reader. A second call fails.
 // It frees the buffer of a dropped submission at once, so a workstation cannot hold one for each of its connections.
@@ -128,6 +137,9 @@ func (reader progressReader) Read(buffer []byte) (int, error) {
 	}
 	count, err := reader.source.Read(buffer)
 	reader.upload.receivedBytes.Add(int64(count))
+	if limit := reader.upload.limit; limit != nil {
+		limit.receivedBytes.Add(int64(count))
+	}
 	return count, err
 }
 

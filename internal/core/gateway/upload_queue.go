@@ -68,16 +68,25 @@ func (gateway *Gateway) findRemoteUploadRefusal(home identity.HospitalIndex) *pr
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
 	deadline := gateway.computeUploadEnd()
+	own := &gateway.ownUploads
+	own.update(now, gateway.TimeoutFactor.Scale(transfer.StallTimeout))
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, submission := range slices.Clone(gateway.submissions.admitted) {
 		isRemote := gateway.isRemote(submission.hospital)
-		limit := maxOwnUploadCount
+		hasRoom := activeCounts[submission.home] < maxOwnUploadCount && own.activeCount < own.getMaxCount()
 		if isRemote {
-			limit = maxRemoteUploadCount
+			hasRoom = activeCounts[submission.home] < maxRemoteUploadCount
 		}
-		if submission.state == submissionQueued && activeCounts[submission.home] < limit &&
+		if submission.state == submissionQueued && hasRoom &&
 			gateway.submissions.freeUploadSlot(submission.workstation) {
 			gateway.startUpload(submission)
+		}
+		if !isRemote && submission.state == submissionUploading {
+			own.countUpload(submission.upload.isStalled(now))
+			// After the deadline, the gateway takes only one repeated upload of each workstation.
+			if own.isBackingOff(submission.upload, now) && !gateway.submissions.hasLateUpload[submission.workstation] {
+				submission.upload.needsNewConnection.Store(true)
+			}
 		}
 		// An upload that cannot finish must not keep the queued ones waiting until the deadline.
 		if isRemote && submission.isTransferring(now) && !submission.upload.isTooSlow(now, deadline) ||
@@ -97,6 +106,9 @@ func (gateway *Gateway) startUpload(submission *Submission) {
 		startedAt:      gateway.Host.Now(),
 		observedAt:     gateway.Host.Now(),
 		sampledAt:      gateway.Host.Now(),
+	}
+	if !gateway.isRemote(submission.hospital) {
+		submission.upload.limit = &gateway.ownUploads
 	}
 	gateway.storage.assignStorage(submission)
 	submission.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(submission.hospital)})

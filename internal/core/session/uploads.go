@@ -11,6 +11,8 @@ import (
 type Upload interface {
 	io.ReaderFrom
 	GetSizeBytes() int
+	// NeedsNewConnection may be called during ReadFrom. If it returns true, the caller closes the connection.
+	NeedsNewConnection() bool
 }
 
 // GetUpload returns the receiver of the body after an accepted BeginUpload or BeginModelUpload, and otherwise nil.
@@ -34,6 +36,9 @@ type ModelUpload struct {
 func (upload *ModelUpload) GetSizeBytes() int {
 	return upload.action.Propose.Change.Manifest.GetFileSize()
 }
+
+// NeedsNewConnection implements Upload.
+func (*ModelUpload) NeedsNewConnection() bool { return false }
 
 // ReadFrom reads the whole file.
 func (upload *ModelUpload) ReadFrom(source io.Reader) (int64, error) {

@@ -27,7 +27,8 @@ type exchange struct {
 	hasMemory, isBulk bool
 	// charge takes the price of the response from the client's limit.
 	charge func(time.Duration)
-	upload Upload
+	// body receives the body of this request, and upload that of the next one. Each may be nil.
+	body, upload Upload
 }
 
 type reply struct {
@@ -38,9 +39,11 @@ type reply struct {
 	isBulk bool
 }
 
-func (client *client) startExchange(ctx context.Context, operation protocol.Operation) *exchange {
+func (client *client) startExchange(ctx context.Context, operation protocol.Operation, body Upload) *exchange {
 	ctx, end := context.WithCancel(ctx)
-	started := &exchange{ctx: ctx, operation: operation, replies: make(chan reply, 1), done: make(chan struct{})}
+	started := &exchange{
+		ctx: ctx, operation: operation, body: body, replies: make(chan reply, 1), done: make(chan struct{}),
+	}
 	go func() {
 		defer close(started.done)
 		defer end()
@@ -135,6 +138,9 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			}
 			return err
 		case now := <-timer.C:
+			if exchange.body != nil && exchange.body.NeedsNewConnection() {
+				return errors.New("the upload has stalled while others advance")
+			}
 			delay := min(client.server.TimeoutFactor.Scale(protocol.HeartbeatInterval), transport.MaxHeartbeatDelay)
 			isStarved := client.server.isStarved()
 			if isStarved || now.Sub(startedAt) >= timeouts.SlowHeartbeatAfter &&
@@ -156,12 +162,16 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 	}
 }
 
-// countChunks returns 0 unless exchange waits for a model, which the gateway may still be fetching.
+// countChunks returns a count that grows with the transfers for which exchange may wait: the gateway's fetch of a model,
+// or the uploads that share its local network.
 func (client *client) countChunks(exchange *exchange) uint64 {
-	if exchange.operation != protocol.GetArtifact || client.server.GetChunkCount == nil {
-		return 0
+	switch {
+	case exchange.operation == protocol.BeginUpload, exchange.operation == protocol.FinishUpload:
+		return client.server.uploadReadCount.Load()
+	case exchange.operation == protocol.GetArtifact && client.server.GetChunkCount != nil:
+		return client.server.GetChunkCount()
 	}
-	return client.server.GetChunkCount()
+	return 0
 }
 
 func writeResponse(writer *transport.FrameWriter, header, body []byte) error {

@@ -84,6 +84,8 @@ type Server struct {
 
 	// readyUntil is nil before the first ReportReadiness.
 	readyUntil atomic.Pointer[time.Time]
+	// uploadReadCount is the number of reads of all uploads.
+	uploadReadCount atomic.Uint64
 }
 
 // ReportReadiness sets what the heartbeats state. A positive report expires, so that clients also leave a process whose
@@ -169,7 +171,7 @@ func (client *client) serveRequest(ctx context.Context) error {
 	if upload != nil {
 		cost += client.connection.Limiter.PriceFrame(request.Operation, 0, frame.BodyLength)
 	}
-	exchange := client.startExchange(ctx, request.Operation)
+	exchange := client.startExchange(ctx, request.Operation, upload)
 	client.exchange = exchange
 	exchange.charge, err = client.connection.Limiter.WaitAndChargeForRound(ctx, request.Round, cost)
 	if err != nil {
@@ -230,7 +232,7 @@ func (client *client) readUpload(upload Upload, sizeBytes int) error {
 	defer client.closeTimer.Stop()
 	client.connection.SetReadTimeout(timeouts.UploadStall)
 	defer client.connection.SetReadTimeout(0)
-	count, err := upload.ReadFrom(client.connection.Reader)
+	count, err := upload.ReadFrom(countingReader{client.connection.Reader, &client.server.uploadReadCount})
 	if err == nil && count != int64(sizeBytes) {
 		err = io.ErrUnexpectedEOF
 	}
@@ -238,4 +240,14 @@ func (client *client) readUpload(upload Upload, sizeBytes int) error {
 		return fmt.Errorf("read an upload of %d bytes: %w", sizeBytes, err)
 	}
 	return nil
+}
+
+type countingReader struct {
+	source    io.Reader
+	readCount *atomic.Uint64
+}
+
+func (reader countingReader) Read(buffer []byte) (int, error) {
+	defer reader.readCount.Add(1)
+	return reader.source.Read(buffer)
 }

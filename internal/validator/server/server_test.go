@@ -41,7 +41,12 @@ type testSession struct {
 	chargeWork func(time.Duration)
 }
 
-type testUpload struct{ bytes.Buffer }
+type testUpload struct {
+	bytes.Buffer
+	isBackingOff atomic.Bool
+}
+
+func (upload *testUpload) NeedsNewConnection() bool { return upload.isBackingOff.Load() }
 
 func (*testUpload) GetSizeBytes() int { return uploadSizeBytes }
 
@@ -189,6 +194,27 @@ func TestUploadSlowerThanSilenceTimeoutSucceeds(t *testing.T) {
 		if status := fixture.call(t, protocol.GetStatus).Status; status.Round != 7 ||
 			status.EgressBytes != testEgressBytes {
 			t.Errorf("status = %+v", status)
+		}
+	})
+}
+
+func TestUploadReportsProgressAndEndsWhenItNeedsANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, nil)
+		fixture.call(t, protocol.BeginUpload)
+		var reportCount atomic.Int32
+		ctx := transport.WithProgressHandler(t.Context(), func(transport.Progress) { reportCount.Add(1) })
+		_, err := fixture.client.CallWithBody(ctx, &protocol.Request{Operation: protocol.FinishUpload}, uploadSizeBytes,
+			writerToFunc(func(writer io.Writer) (int64, error) {
+				time.Sleep(2 * time.Second)
+				fixture.server.uploadReadCount.Add(1) // Another upload advances.
+				time.Sleep(2 * time.Second)
+				fixture.upload.isBackingOff.Store(true)
+				time.Sleep(time.Second)
+				return bytes.NewReader(make([]byte, uploadSizeBytes)).WriteTo(writer)
+			}))
+		if err == nil || reportCount.Load() != 1 {
+			t.Errorf("the error is %v after %d reports of progress, expected an error after 1", err, reportCount.Load())
 		}
 	})
 }

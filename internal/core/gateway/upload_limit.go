@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// uploadLimitGain is the limit over the number of uploads that the link has carried at the reference rate.
+	uploadLimitGain = 1.5
+	// minUnslowedShare of the reference rate shows that uploads do not compete. It is halfway to 1/uploadLimitGain.
+	minUnslowedShare = 5.0 / 6
+	// minUsedShare of the peak rate shows that the link is still in use.
+	minUsedShare = 1.0 / 2
+	// rateSampleCount samples outlast a pause of the process or of the network.
+	rateSampleCount = 3
+	// congestedUploadCount uploads fill a link whose queue holds too few packets for maxOwnUploadCount. Such a link
+	// stalls more than one in stalledShareDivisor of them.
+	congestedUploadCount, stalledShareDivisor = 16, 4
+	// backoffStallFactor stall timeouts are longer than the first four retransmissions of a packet.
+	backoffStallFactor = 4
+)
+
+// uploadLimit decides how many uploads of the own hospital run at once. Hundreds of TCP connections on one full link
+// lose so many packets that their heartbeats stop, whereas hundreds of slow links must all be used. So the limit
+// exceeds its minimum only while further uploads slow no other (journal/bug-uploads-congest-the-local-network.md).
+type uploadLimit struct {
+	// receivedBytes and uploadTime, the sum over all uploads, are those since sampledAt. Connections add to the former.
+	receivedBytes atomic.Int64
+	uploadTime    time.Duration
+	sampledAt     time.Time
+	// activeCount uploads were running at countedAt, and stalledCount of those received nothing.
+	activeCount, stalledCount int
+	countedAt                 time.Time
+	// totalRates and uploadRates hold the latest samples in bytes a second, of all uploads and of the average one.
+	totalRates, uploadRates [rateSampleCount]float64
+	sampleCount             int
+	// referenceRate is the rate of an upload without competition, and peakRate the highest total since that was set.
+	referenceRate, peakRate float64
+	// probeCount is the limit that the rates allow, or 0.
+	probeCount   int
+	wasCongested bool
+}
+
+func (limit *uploadLimit) getMinCount() int {
+	if limit.wasCongested {
+		return congestedUploadCount
+	}
+	return maxOwnUploadCount
+}
+
+func (limit *uploadLimit) getMaxCount() int { return max(limit.getMinCount(), limit.probeCount) }
+
+func (limit *uploadLimit) countUpload(isStalled bool) {
+	limit.activeCount++
+	if isStalled {
+		limit.stalledCount++
+	}
+}
+
+// isBackingOff reports whether upload has stalled on a congested link that carries others. TCP doubles its wait with
+// each lost retransmission, so that one upload could outlast the phase, whereas a new connection starts at once.
+func (limit *uploadLimit) isBackingOff(upload *Upload, now time.Time) bool {
+	latestRate := limit.totalRates[(limit.sampleCount+rateSampleCount-1)%rateSampleCount]
+	return limit.wasCongested && latestRate > minUsedShare*limit.peakRate && !upload.isSpooling.Load() &&
+		upload.isStalled(now) && now.Sub(upload.observedAt) > backoffStallFactor*upload.stallTimeout
+}
+
+// update takes a sample once sampleInterval has passed. The caller then calls countUpload for each running upload.
+func (limit *uploadLimit) update(now time.Time, sampleInterval time.Duration) {
+	if limit.uploadTime == 0 {
+		limit.sampledAt = limit.countedAt
+	}
+	limit.uploadTime += time.Duration(limit.activeCount) * now.Sub(limit.countedAt)
+	if !limit.wasCongested && limit.activeCount > congestedUploadCount &&
+		stalledShareDivisor*limit.stalledCount > limit.activeCount {
+		limit.wasCongested = true
+		limit.referenceRate = max(limit.referenceRate, limit.peakRate/congestedUploadCount)
+		limit.probeCount = 0
+	}
+	limit.countedAt = now
+	limit.activeCount = 0
+	limit.stalledCount = 0
+	elapsed := now.Sub(limit.sampledAt)
+	if limit.uploadTime == 0 || elapsed < sampleInterval {
+		return
+	}
+	receivedBytes := float64(limit.receivedBytes.Swap(0))
+	limit.addSample(receivedBytes/elapsed.Seconds(), limit.uploadTime.Seconds()/elapsed.Seconds())
+	limit.uploadTime = 0
+}
+
+func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
+	uploadRate := totalRate / meanCount
+	limit.totalRates[limit.sampleCount%rateSampleCount] = totalRate
+	limit.uploadRates[limit.sampleCount%rateSampleCount] = uploadRate
+	limit.sampleCount++
+	// The reference falls only while few uploads run or the link is half idle, so congestion cannot raise the limit.
+	if int(meanCount) <= limit.getMinCount() || slices.Max(limit.totalRates[:]) < minUsedShare*limit.peakRate {
+		limit.referenceRate = slices.Max(limit.uploadRates[:])
+		limit.peakRate = 0
+	}
+	limit.referenceRate = max(limit.referenceRate, uploadRate)
+	limit.peakRate = max(limit.peakRate, totalRate)
+	limit.probeCount = 0
+	// The first sample includes the start of the connections, so it underestimates the reference.
+	if (limit.sampleCount > 1 || totalRate == 0) && uploadRate >= minUnslowedShare*limit.referenceRate {
+		carriedCount := meanCount
+		if totalRate > 0 {
+			carriedCount = totalRate / limit.referenceRate
+		}
+		limit.probeCount = int(uploadLimitGain * carriedCount)
+	}
+}

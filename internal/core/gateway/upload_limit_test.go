@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// linkModel gives each upload its workstation's rate, and scales all down to the shared link. Rates are in MB/s.
+type linkModel struct {
+	getWorkstationRate func(index int, random *rand.Rand) float64
+	getLinkRate        func(elapsed time.Duration, random *rand.Rand) float64
+}
+
+// runUploads returns when the last upload of 20 MB has ended, apart from those below 0.01 MB/s, and the most uploads
+// at once. Without isLimited, only the limit on new uploads applies.
+func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Duration, maxActiveCount int) {
+	const workstationCount, updateSize, step = 400, 20.0, 50 * time.Millisecond
+	type transfer struct {
+		rate, missingSize float64
+		startedAt         time.Duration
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	var queued, active []*transfer
+	pendingCount := 0
+	for index := range workstationCount {
+		queued = append(queued, &transfer{rate: model.getWorkstationRate(index, random), missingSize: updateSize})
+		if queued[index].rate >= 0.01 {
+			pendingCount++
+		}
+	}
+	var limit uploadLimit
+	var linkRate float64
+	for ; pendingCount > 0 && elapsed < time.Hour; elapsed += step {
+		if elapsed%time.Second == 0 {
+			linkRate = model.getLinkRate(elapsed, random)
+		}
+		limit.update(time.Unix(0, 0).Add(elapsed), time.Second)
+		newCount, offeredRate := 0, 0.0
+		for _, running := range active {
+			if elapsed-running.startedAt < time.Second {
+				newCount++
+			}
+		}
+		for ; len(queued) > 0 && newCount < maxOwnUploadCount &&
+			(!isLimited || len(active) < limit.getMaxCount()); newCount++ {
+			queued[0].startedAt = elapsed
+			active = append(active, queued[0])
+			queued = queued[1:]
+		}
+		limit.activeCount = len(active)
+		maxActiveCount = max(maxActiveCount, len(active))
+		for _, running := range active {
+			offeredRate += running.rate
+		}
+		var remaining []*transfer
+		for _, running := range active {
+			size := running.rate * min(1, linkRate/offeredRate) * step.Seconds()
+			limit.receivedBytes.Add(int64(size * 1e6))
+			running.missingSize -= size
+			if running.missingSize > 0 {
+				remaining = append(remaining, running)
+			} else {
+				pendingCount--
+			}
+		}
+		active = remaining
+	}
+	return elapsed, maxActiveCount
+}
+
+func TestUploadLimitUsesSlowLinksAndSparesAFullOne(t *testing.T) {
+	useRates := func(first, later float64) func(int, *rand.Rand) float64 {
+		return func(index int, _ *rand.Rand) float64 {
+			if index < 100 {
+				return first
+			}
+			return later
+		}
+	}
+	varyRate := func(lowest, highest float64) func(time.Duration, *rand.Rand) float64 {
+		return func(_ time.Duration, random *rand.Rand) float64 { return lowest + (highest-lowest)*random.Float64() }
+	}
+	pauseRegularly := func(elapsed time.Duration, _ *rand.Rand) float64 {
+		if elapsed%(7*time.Second) >= 5*time.Second {
+			return 0
+		}
+		return 125
+	}
+	mixRates := func(_ int, random *rand.Rand) float64 { return []float64{1.25, 12.5, 125}[random.IntN(3)] }
+	for name, test := range map[string]struct {
+		model          linkModel
+		maxActiveCount int
+		maxSlowdown    float64
+	}{
+		"full link":             {linkModel{useRates(125, 125), varyRate(125, 125)}, 96, 1.02},
+		"full link with noise":  {linkModel{useRates(125, 125), varyRate(60, 125)}, 176, 1.02},
+		"full link with pauses": {linkModel{useRates(125, 125), pauseRegularly}, 128, 1.02},
+		"slow links":            {linkModel{useRates(1.25, 1.25), varyRate(1250, 1250)}, 400, 1.1},
+		"slow links fill it":    {linkModel{useRates(1.25, 1.25), varyRate(250, 250)}, 304, 1.3},
+		"fast ones first":       {linkModel{useRates(125, 1.25), varyRate(1250, 1250)}, 400, 1.2},
+		"slower ones later":     {linkModel{useRates(2.5, 1.25), varyRate(1250, 1250)}, 400, 1.5},
+		"mixed links":           {linkModel{mixRates, varyRate(1250, 1250)}, 400, 1.5},
+		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 256, 1.1},
+	} {
+		for seed := range uint64(5) {
+			elapsed, activeCount := test.model.runUploads(seed, true)
+			unlimited, _ := test.model.runUploads(seed, false)
+			if activeCount > test.maxActiveCount || elapsed.Seconds() > test.maxSlowdown*unlimited.Seconds() {
+				t.Errorf("%s, seed %d: up to %d uploads took %v, expected up to %d within %g times %v",
+					name, seed, activeCount, elapsed, test.maxActiveCount, test.maxSlowdown, unlimited)
+			}
+		}
+	}
+}
