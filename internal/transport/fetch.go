@@ -57,7 +57,8 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 			}
 		}
 		cost := ratelimit.FetchCost
-		if isShard {
+		// A piece of an artifact needs no lookup in the store, and Mesh.Send charges its bytes.
+		if isShard || answerKind == wire.KindArtifact {
 			cost = ratelimit.RequestCost
 		}
 		if link.sendingWork.WaitAndCharge(ctx, cost) != nil {

@@ -54,3 +54,27 @@ func TestUnexpectedLargeAnswerEndsItsConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestPieceIsPricedByItsBytes(t *testing.T) {
+	const pieceBytes, packedBytes, duration = 256 << 10, 72 << 10, 5 * time.Second
+	// A peer's share is 1/64 core. Each piece costs 0.1 ms, and 1 ns for each byte that is sent or scanned.
+	for scannedBytes, expectedCount := range map[int]int{0: 450, pieceBytes: 180} {
+		synctest.Test(t, func(t *testing.T) {
+			source, requester := startVictim(t)
+			overdrawWork(source.getPeer(requester.key).links[wire.LaneBulk].sendingWork, 0)
+			pieceCount := 0
+			for start := time.Now(); time.Since(start) < duration; pieceCount++ {
+				requester.Send(source.key, wire.NewMessage(wire.KindArtifactRequest, pieceCount))
+				request := receiveValue(t, source.deliveries)
+				answer := wire.NewMessage(wire.KindArtifact, pieceCount).WithBody(make([]byte, packedBytes))
+				source.Send(requester.key, answer.WithScannedBytes(scannedBytes))
+				request.release()
+				requester.receiveMessage(t)
+			}
+			if pieceCount < expectedCount*9/10 || pieceCount > expectedCount*11/10 {
+				t.Errorf("scannedBytes=%d: the peer got %d pieces in %v, expected about %d",
+					scannedBytes, pieceCount, duration, expectedCount)
+			}
+		})
+	}
+}

@@ -201,7 +201,8 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 		peer.expected.addAnswer(answerKind)
 		peer.links[answerKind.GetLane()].answerExpected.notify()
 	}
-	peer.links[lane].sendingWork.Charge(ratelimit.ComputeFrameCost(len(message.Header), len(message.Body)))
+	cost := ratelimit.ComputeFrameCost(len(message.Header), len(message.Body)+message.GetScannedBytes())
+	peer.links[lane].sendingWork.Charge(cost)
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
 	if _, isMember := peer.getMemberQuota(); isMember {
 		mesh.memberQueues.addBytes(mesh.countUnsharedBytes(message, time.Now()))

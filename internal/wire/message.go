@@ -88,6 +88,8 @@ type Message struct {
 	transfer *Transfer
 	// maxAnswerBytes is what a light gateway reads at full rate in answer to this request.
 	maxAnswerBytes int
+	// scannedBytes were read and compressed for an outgoing answer. Its receiver's share of work pays for them.
+	scannedBytes int
 }
 
 // NewMessage returns a message with the encoding of header and no body.

@@ -61,3 +61,12 @@ func (message Message) WithMaxAnswerBytes(sizeBytes int) Message {
 
 // GetMaxAnswerBytes returns the argument of WithMaxAnswerBytes, or 0.
 func (message Message) GetMaxAnswerBytes() int { return message.maxAnswerBytes }
+
+// WithScannedBytes returns a copy of message, an answer, whose Body was computed from sizeBytes.
+func (message Message) WithScannedBytes(sizeBytes int) Message {
+	message.scannedBytes = sizeBytes
+	return message
+}
+
+// GetScannedBytes returns the argument of WithScannedBytes, or 0.
+func (message Message) GetScannedBytes() int { return message.scannedBytes }

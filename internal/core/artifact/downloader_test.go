@@ -174,3 +174,20 @@ func TestFastValidatorsAreAskedFirst(t *testing.T) {
 		t.Errorf("the order is %v, expected %v", actual, expected)
 	}
 }
+
+func TestServerChargesThePackingOfAPiece(t *testing.T) {
+	network := newNetwork(4)
+	var scannedSizes []int
+	local := &testHost{clock: &network.Clock, deliver: func(_ identity.PublicKey, message wire.Message) {
+		scannedSizes = append(scannedSizes, message.GetScannedBytes())
+	}}
+	network.disks[0].WriteBlob(GetBlobName(network.digest), network.content)
+	server := NewServer(NewCache(local, network.disks[0]))
+	for _, isPacked := range []bool{false, true} {
+		server.Serve(network.keys[1], Request{Digest: network.digest, IsPacked: isPacked})
+		network.RunFor(time.Second)
+	}
+	if expected := []int{0, minPieceBytes}; !slices.Equal(scannedSizes, expected) {
+		t.Errorf("the answers have scanned %v bytes, expected %v", scannedSizes, expected)
+	}
+}

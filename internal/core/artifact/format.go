@@ -259,11 +259,15 @@ func (file *storedFile) copyExtent(target []byte, part extent, offset int) (byte
 // readPiece returns the piece with number, in the form in which it travels, of an artifact of sizeBytes.
 func (file *storedFile) readPiece(sizeBytes, number int, isPacked bool) []byte {
 	start, end := getPieceRange(sizeBytes, number)
-	if isPacked && file.IsPacked && len(file.Extents) == countPieces(sizeBytes) {
+	if isPacked && file.hasPackedPieces(sizeBytes) {
 		return file.readExtent(file.Extents[number], 0, int(file.Extents[number].StoredBytes))
 	}
 	if content := file.readRange(start, end); content != nil {
 		return EncodePiece(content, isPacked)
 	}
 	return nil
+}
+
+func (file *storedFile) hasPackedPieces(sizeBytes int) bool {
+	return file.IsPacked && len(file.Extents) == countPieces(sizeBytes)
 }

@@ -47,14 +47,28 @@ func (server *Server) Serve(from identity.PublicKey, request Request) {
 			return
 		}
 		answer := Answer{Request: request, SizeBytes: sizeBytes}
-		server.cache.host.Send(from, wire.NewMessage(wire.KindArtifact, answer).WithBody(body))
+		message := wire.NewMessage(wire.KindArtifact, answer).WithBody(body)
+		server.cache.host.Send(from, message.WithScannedBytes(server.countScannedBytes(request)))
 	})
+}
+
+func (request Request) getIndexRequest() Request {
+	request.Number = IndexNumber
+	return request
+}
+
+// countScannedBytes returns the size of a piece that is not stored in the requested form.
+func (server *Server) countScannedBytes(request Request) int {
+	index := server.indexes[request.getIndexRequest()]
+	if index == nil || index.hashes == nil || request.IsPacked == index.file.hasPackedPieces(index.sizeBytes) {
+		return 0
+	}
+	return min(getPieceSize(index.sizeBytes), index.sizeBytes)
 }
 
 func (server *Server) buildAnswer(request Request, send func(sizeBytes int, body []byte)) {
 	cache := server.cache
-	key := request
-	key.Number = IndexNumber
+	key := request.getIndexRequest()
 	index := server.indexes[key]
 	if index == nil && cache.Has(request.Digest) {
 		index = server.buildIndex(key)
