@@ -44,7 +44,7 @@ func (client *Client) checkPrivacy(opening *submission.Opening, name string) err
 	switch allowed := client.privacy.allowed; {
 	case len(allowed) > 0 && !slices.Contains(allowed, privacy):
 		return fmt.Errorf("the ledger has privacy=%s, but this workstation's allowed_privacy is %q", privacy, allowed)
-	case !opening.Settings.NewCohortFilter()(name):
+	case !opening.GetMembership().NewCohortFilter()(name):
 		return fmt.Errorf("the ledger has privacy=cohort, and workstation %q is not in the cohort", name)
 	}
 	return client.privacy.accountant.CheckRound(opening)

@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
 )
@@ -74,6 +75,20 @@ type RoundOpen struct {
 	// Budget is the accountant's state before the round, and Delta is the setting. Both need differential privacy.
 	Budget *differential.Budget `json:"privacy_budget,omitempty"`
 	Delta  Decimal              `json:"delta,omitempty"`
+	// NoiselessReleaseCount accompanies Budget, which does not cover these earlier releases of the study.
+	NoiselessReleaseCount uint64 `json:"releases_without_noise,omitempty"`
+	RoundStudy
+	// Task is protocol.Opening.Task. The remaining fields are absent in study 0.
+	Task          uint64                   `json:"task,omitempty"`
+	TermsDigest   wire.Digest              `json:"terms_digest,omitzero"`
+	Configuration membership.Configuration `json:"configuration,omitempty"`
+}
+
+// RoundStudy names the study of a round, and that study's previous round. Study 0 states the latter only once the
+// ledger has another study or a training time.
+type RoundStudy struct {
+	Study         membership.StudyID `json:"study,omitempty"`
+	PreviousRound uint64             `json:"previous_round,omitempty"`
 }
 
 // Roster ends the check-in phase.
@@ -109,6 +124,10 @@ type Contribution struct {
 	IsClipped bool `json:"is_clipped,omitempty"`
 	// Weight replaces SampleCount in the round's mean. It is 0 if the two are equal, and before protocol 5.
 	Weight uint32 `json:"weight,omitempty"`
+	// The workstation has signed the remaining fields too. They are the arguments of protocol.AddProvenance.
+	Study         membership.StudyID `json:"study,omitempty"`
+	TrainerDigest wire.Digest        `json:"trainer_digest,omitzero"`
+	DataVersion   string             `json:"data_version,omitempty"`
 }
 
 // GetUpdateDigest returns the digest that the workstation signed, from an entry of any version.
@@ -152,6 +171,7 @@ type RoundResult struct {
 	Evaluation *Evaluation `json:"evaluation,omitempty"`
 	// Budget is RoundOpen.Budget after the round, which is charged unless it cannot have released anything.
 	Budget *differential.Budget `json:"privacy_budget,omitempty"`
+	RoundStudy
 }
 
 // AddContribution adds entry to ClippedCount, WeightCappedCount and WeightRaisedCount, as far as they apply.

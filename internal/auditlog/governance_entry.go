@@ -10,12 +10,13 @@ import (
 
 // Values of Header.Type for governance.
 //
-// Proposal and Approval entries lie between a round's RoundOpen and its RoundResult. The entries of the other
+// Proposal, Approval and Rejection entries lie between a round's RoundOpen and its RoundResult. The entries of the other
 // types follow the RoundResult, carry its round, and take effect in the next round; an Epoch entry, if
 // any, comes after them. The genesis file and these entries therefore give the members of every round.
 const (
 	TypeProposal    = "proposal"
 	TypeApproval    = "approval"
+	TypeRejection   = "rejection"
 	TypeDecision    = "decision"
 	TypeHospital    = "hospital"
 	TypeWorkstation = "workstation"
@@ -44,6 +45,8 @@ type Proposal struct {
 	// Change is the JSON form of a governance.Change. A model's manifest appears as its digest.
 	Change  json.RawMessage `json:"change"`
 	Expires time.Time       `json:"expires"`
+	// Rationale is the proposer's reason.
+	Rationale string `json:"rationale,omitempty"`
 }
 
 // Approval records that Hospital approves an open proposal. A hospital approves a proposal at most once
@@ -52,6 +55,14 @@ type Approval struct {
 	Header
 	Proposal uint64 `json:"proposal"`
 	Hospital string `json:"hospital"`
+}
+
+// Rejection records that Hospital opposes an open proposal. It may still approve it later.
+type Rejection struct {
+	Header
+	Proposal  uint64 `json:"proposal"`
+	Hospital  string `json:"hospital"`
+	Rationale string `json:"rationale,omitempty"`
 }
 
 // Decision closes a proposal. With OutcomeApplied, Approvers holds a quorum of the validators of the round in Header.

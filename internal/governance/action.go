@@ -9,6 +9,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -50,12 +51,21 @@ type Action struct {
 
 	// Accept alone replaces the hospital's acceptance. With a vote for that policy, it does once the vote is applied.
 	Accept *membership.Acceptance `cbor:",omitempty"`
+
+	Reject *Rejection `cbor:",omitempty"`
+	// Consent joins or leaves a study.
+	Consent *membership.Consent `cbor:",omitempty"`
+	// Lead is a change that the lead of Lead.Study makes without a vote: SetConfiguration, PauseTraining,
+	// ResumeTraining, the result of NewLeadRollback, CreateStudy for a query, or EndStudy of a query.
+	Lead *Change `cbor:",omitempty"`
 }
 
 // Motion is a change and the agreed time at which it can no longer be applied.
 type Motion struct {
 	Change            Change `json:"change"`
 	ExpiresUnixMillis int64  `json:"expires_unix_millis"`
+	// Rationale is the proposer's reason.
+	Rationale string `json:"rationale,omitempty"`
 }
 
 // Enrollment is what a hospital states about one of its workstations.
@@ -95,6 +105,7 @@ func (action *Action) countOperations() (fieldCount int) {
 	for _, isSet := range []bool{
 		action.Propose != nil, action.Approve != 0, action.Withdraw != 0, len(action.Enroll) > 0,
 		len(action.Revoke) > 0, action.ShareKey != nil, action.EnrollStandby != nil, action.RevokeStandby,
+		action.Reject != nil, action.Consent != nil, action.Lead != nil,
 	} {
 		if isSet {
 			fieldCount++
@@ -125,13 +136,21 @@ func (action *Action) Validate() error {
 			"address", action.getMaxTextBytes(), membership.MaxNameBytes, membership.MaxAddressBytes)
 	case action.ShareKey != nil:
 		return action.ShareKey.Validate()
+	case action.Reject != nil:
+		return validateRationale(action.Reject.Rationale)
+	case action.Consent != nil:
+		return cmp.Or(checkEntrySize("the consent", action.Consent), action.Consent.Validate())
+	case action.Lead != nil:
+		return action.Lead.validateFields()
 	case action.Propose == nil:
 		return nil
 	case action.Propose.ExpiresUnixMillis < 0 || action.Propose.ExpiresUnixMillis > auditlog.MaxUnixMillis:
 		return fmt.Errorf("expiry is %d ms, expected 0 to %d",
 			action.Propose.ExpiresUnixMillis, int64(auditlog.MaxUnixMillis))
+	case action.Propose.Change.Kind == CreateStudy && action.Propose.Change.Study != 0:
+		return fmt.Errorf("the proposal of a new study names study %d, expected none", action.Propose.Change.Study)
 	default:
-		return action.Propose.Change.validateFields()
+		return cmp.Or(validateRationale(action.Propose.Rationale), action.Propose.Change.validateFields())
 	}
 }
 
@@ -150,5 +169,5 @@ func (action *Action) getMaxTextBytes() (sizeBytes int) {
 
 // IsVote reports whether action concerns a proposal, which only a hospital with a validator may do.
 func (action *Action) IsVote() bool {
-	return action.Propose != nil || action.Approve != 0 || action.Withdraw != 0
+	return action.Propose != nil || action.Approve != 0 || action.Withdraw != 0 || action.Reject != nil
 }

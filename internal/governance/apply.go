@@ -71,9 +71,9 @@ func (change *Change) EditRecords(members *membership.Membership) error {
 	case RollBack:
 		return change.applyRollback(members)
 	case SetConfiguration:
-		return change.applyConfiguration(members)
+		return change.applyConfiguration(&members.Study)
 	case PinModel, UnpinModel:
-		return change.applyPin(members)
+		return change.applyPin(&members.Study)
 	case PauseTraining, ResumeTraining:
 		members.IsPaused = change.Kind == PauseTraining
 	default:

@@ -13,8 +13,8 @@ import (
 type Transition struct {
 	State      State
 	Membership *membership.Membership
-	// Replacement is the change whose model replaces the round's result, or nil.
-	Replacement *Change
+	// Replacements holds, by study, the change that has created it or whose model replaces its current one.
+	Replacements map[membership.StudyID]*Change
 	// StartsEpoch reports that the validators' keys have changed, and Departed lists the validators that have left.
 	StartsEpoch bool
 	Departed    []auditlog.EpochValidator
@@ -52,6 +52,7 @@ func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition
 		AllowsSeveralReplacements: executor.isProtocol3, DefersDepartures: executor.defersDepartures,
 	}
 	transition := boundary.ComputeTransition()
+	executor.applyLeadChanges(transition)
 	executor.carryLargeManifest(transition)
 	return transition
 }
@@ -79,7 +80,8 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 			ShareKeyTimes: map[string]int64{},
 			ReplacedKeys:  boundary.State.ReplacedKeys,
 		},
-		Membership: boundary.Next,
+		Membership:   boundary.Next,
+		Replacements: map[membership.StudyID]*Change{},
 	}
 	if boundary.IsIdle {
 		transition.State.IdleRoundCount = boundary.State.IdleRoundCount + 1
@@ -92,7 +94,7 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		case boundary.UnixMillis >= proposal.ExpiresUnixMillis:
 			proposal.Outcome = auditlog.OutcomeExpired
 		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch && !isDeferring:
-			isDeferring = transition.Replacement != nil && proposal.Change.ReplacesModel() &&
+			isDeferring = transition.Replacements[proposal.Change.Study] != nil && proposal.Change.ReplacesModel() &&
 				!boundary.AllowsSeveralReplacements
 			if !isDeferring {
 				boundary.applyProposal(transition, &proposal)
@@ -146,9 +148,16 @@ func (boundary *Boundary) applyProposal(transition *Transition, proposal *Propos
 	members.RecordFormerPolicies(transition.Membership)
 	members.CarryAcceptances(transition.Membership.Settings.GetPolicy())
 	proposal.adoptAcceptances(members)
+	transition.adoptChange(members, new(proposal.Change))
+}
+
+// adoptChange continues with members, the result of change.
+func (transition *Transition) adoptChange(members *membership.Membership, change *Change) {
 	transition.Membership = members
-	if proposal.Change.ReplacesModel() {
-		transition.Replacement = new(proposal.Change)
+	if change.Kind == CreateStudy {
+		transition.Replacements[membership.StudyID(len(members.Studies))] = change
+	} else if change.ReplacesModel() {
+		transition.Replacements[change.Study] = change
 	}
 }
 

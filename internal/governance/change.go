@@ -2,6 +2,7 @@ package governance
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,6 +42,11 @@ const (
 
 	SetConfiguration Kind = "set_configuration" // Settings
 	RollBack         Kind = "roll_back"         // Round, Model, ManifestDigest, Settings, and optionally Manifest
+
+	CreateStudy Kind = "create_study" // Plan, Settings, Configuration, Model, Manifest, ManifestDigest
+	SetTerms    Kind = "set_terms"    // Plan
+	EndStudy    Kind = "end_study"
+	DeleteStudy Kind = "delete_study"
 )
 
 const (
@@ -54,6 +60,8 @@ const (
 // Change is what a proposal asks for. Fields that its Kind does not use are zero.
 type Change struct {
 	Kind Kind `json:"kind"`
+	// Study is the one that a change of studyKinds concerns. A lead's CreateStudy names the study that it leads.
+	Study membership.StudyID `json:"study,omitzero"`
 	// Name is that of a hospital or an auditor.
 	Name     string                `json:"name,omitzero"`
 	Address  string                `json:"address,omitzero"`
@@ -77,6 +85,9 @@ type Change struct {
 	Model          wire.Digest     `json:"model_digest,omitzero"`
 	ManifestDigest wire.Digest     `json:"manifest_digest,omitzero"`
 	Manifest       *model.Manifest `json:"-" cbor:"manifest,omitempty"`
+
+	Plan          *membership.Plan         `json:"plan,omitempty"`
+	Configuration membership.Configuration `json:"configuration,omitempty"`
 }
 
 // NewModelChange returns the change that makes canonical, a canonical file of manifest, the global model.
@@ -89,7 +100,7 @@ func NewModelChange(manifest *model.Manifest, canonical []byte) Change {
 	}
 }
 
-// CheckModel requires file to be the canonical file that a SetModel change names.
+// CheckModel requires file to be the canonical file that change names, if CarriesModel.
 func (change *Change) CheckModel(file []byte) error {
 	canonical, err := change.Manifest.Canonicalize(file)
 	if err != nil {
@@ -105,6 +116,15 @@ func (change *Change) CheckModel(file []byte) error {
 // describeFields returns change in words, and a copy with only the fields that those words state or the stated key
 // signs.
 func (change *Change) describeFields() (text string, stated Change) {
+	text, stated = change.describeKind()
+	if change.Study != 0 && text != "" && slices.Contains(studyKinds, change.Kind) {
+		text = fmt.Sprintf("in study %d, %s", change.Study, text)
+		stated.Study = change.Study
+	}
+	return text, stated
+}
+
+func (change *Change) describeKind() (text string, stated Change) {
 	stated = Change{Kind: change.Kind, Name: change.Name}
 	switch change.Kind {
 	case AddHospital, AddMember:
@@ -167,7 +187,7 @@ func (change *Change) describeFields() (text string, stated Change) {
 	case SetSettings:
 		return change.describeSettings(), Change{Kind: change.Kind, Settings: change.Settings}
 	case SetConfiguration:
-		return change.describeConfiguration(), Change{Kind: change.Kind, Settings: change.Settings}
+		return describeConfiguration(change.Settings), Change{Kind: change.Kind, Settings: change.Settings}
 	case RollBack:
 		text = fmt.Sprintf("roll back to model %v of round %d (manifest %v), and %s",
 			change.Model, change.Round, change.ManifestDigest, change.describeSettings())
@@ -178,6 +198,8 @@ func (change *Change) describeFields() (text string, stated Change) {
 	case SetModel:
 		return fmt.Sprintf("replace the model with %v (manifest %v)", change.Model, change.ManifestDigest),
 			Change{Kind: change.Kind, Model: change.Model, ManifestDigest: change.ManifestDigest}
+	case CreateStudy, SetTerms, EndStudy, DeleteStudy:
+		return change.describeStudyChange()
 	default:
 		return "", stated
 	}
@@ -199,7 +221,7 @@ func (change Change) String() string {
 
 func (change Change) validateFields() error {
 	manifest := change.Manifest
-	if change.ReplacesModel() {
+	if change.CarriesManifest() {
 		change.Manifest = nil
 	}
 	encoding := wire.Encode(change)
@@ -207,16 +229,25 @@ func (change Change) validateFields() error {
 	if change.Kind == SetSettings {
 		maxSizeBytes += min(len(change.Settings["cohort"]), membership.MaxCohortBytes)
 	}
-	switch text, stated := change.describeFields(); {
-	case len(encoding) > maxSizeBytes:
+	if change.Plan != nil {
+		maxSizeBytes = maxPlanEntryBytes
+	}
+	if len(encoding) > maxSizeBytes {
 		return fmt.Errorf("change has %d bytes, expected at most %d", len(encoding), maxSizeBytes)
+	}
+	if change.Plan != nil {
+		if err := cmp.Or(change.Plan.Validate(), checkEntrySize("the change", change)); err != nil {
+			return err
+		}
+	}
+	switch text, stated := change.describeFields(); {
 	case text == "":
 		return fmt.Errorf("change has the unknown kind %q", change.Kind)
 	case !bytes.Equal(encoding, wire.Encode(stated)):
 		return fmt.Errorf("change sets a field that kind %q does not use", change.Kind)
 	case change.hasRequest():
 		return change.verifyRequest()
-	case change.Kind != SetModel && manifest == nil:
+	case !change.CarriesModel() && manifest == nil:
 		return nil
 	}
 	if encoding = wire.Encode(manifest); len(encoding) > MaxManifestBytes {

@@ -11,18 +11,18 @@ import (
 )
 
 // describeConfiguration quotes each value, so that one with spaces cannot be read as several assignments.
-func (change *Change) describeConfiguration() string {
+func describeConfiguration(values map[string]string) string {
 	words := []string{"configure trainers with"}
-	for _, key := range slices.Sorted(maps.Keys(change.Settings)) {
-		words = append(words, fmt.Sprintf("%s=%q", key, change.Settings[key]))
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		words = append(words, fmt.Sprintf("%s=%q", key, values[key]))
 	}
 	return strings.Join(words, " ")
 }
 
-func (change *Change) applyConfiguration(members *membership.Membership) (err error) {
+func (change *Change) applyConfiguration(study *membership.Study) (err error) {
 	if len(change.Settings) == 0 {
 		return errors.New("the change names no configuration key")
 	}
-	members.Configuration, err = members.Configuration.MergeChanges(change.Settings)
+	study.Configuration, err = study.Configuration.MergeChanges(change.Settings)
 	return err
 }

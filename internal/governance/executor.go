@@ -24,8 +24,8 @@ type Executor struct {
 	// memberUsage and isQuotaExhausted are set by ChargePayload.
 	memberUsage      []PayloadUsage
 	isQuotaExhausted bool
-	// retainedModels holds those that a proposal may pin or restore.
-	retainedModels []ModelReference
+	studies          StudyContext
+	leadChanges      []leadChange
 	// foundingManifest is nil until SetFoundingManifest.
 	foundingManifest *model.Manifest
 	isProtocol3      bool
@@ -45,6 +45,7 @@ func NewExecutor(round uint64, state State, members *membership.Membership) *Exe
 		round: round, current: members, next: members, state: state,
 		actionCounts: make([]int, len(members.Hospitals)), outcomes: map[outcomeKey]Outcome{},
 		memberUsage: make([]PayloadUsage, len(members.Hospitals)),
+		studies:     StudyContext{ListModels: func(membership.StudyID) []ModelReference { return nil }},
 	}
 }
 
@@ -117,12 +118,16 @@ func (executor *Executor) CheckAction(hospital identity.HospitalIndex, action *A
 	if action.Accept != nil && !action.IsVote() {
 		return executor.checkAcceptance(executor.current.Hospitals[hospital], action.Accept)
 	}
-	if !action.IsVote() {
+	if action.Consent != nil {
+		return executor.checkConsent(&executor.current.Hospitals[hospital], action.Consent)
+	}
+	if !action.IsVote() && action.Lead == nil {
 		_, err := executor.prepareOwnAction(hospital, action)
 		return err
 	}
 	trial := *executor
 	trial.state.Open = slices.Clone(executor.state.Open)
+	trial.leadChanges = nil
 	_, _, err := trial.executeAction(hospital, action)
 	return err
 }
@@ -142,6 +147,14 @@ func (executor *Executor) executeAction(
 		entry, err = executor.approveProposal(name, action.Approve, action.ProposalDigest)
 	case action.Withdraw != 0:
 		return action.Withdraw, nil, executor.withdrawProposal(name, action.Withdraw)
+	case action.Reject != nil:
+		proposalID = action.Reject.Proposal
+		entry, err = executor.rejectProposal(name, action.Reject)
+	case action.Consent != nil:
+		entry, err = executor.recordConsent(&executor.current.Hospitals[hospital], action.Consent)
+		return 0, entry, err
+	case action.Lead != nil:
+		return 0, nil, executor.queueLeadChange(name, action.Lead)
 	case action.Accept != nil:
 		return 0, nil, executor.acceptPolicy(executor.current.Hospitals[hospital], action.Accept)
 	default:
@@ -186,7 +199,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 		if other.Outcome == "" && bytes.Equal(wire.Encode(other.Motion), encoding) {
 			return other.ID, nil, nil
 		}
-		if executor.isBlocking(other) && other.Change.ReplacesModel() && motion.Change.ReplacesModel() {
+		if executor.isBlocking(other) && other.Change.CarriesManifest() && motion.Change.CarriesManifest() {
 			return 0, nil, fmt.Errorf("hospital %q has the open proposal %d for a model, and may have only one",
 				proposer, other.ID)
 		}
@@ -211,7 +224,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 	})
 	return id, auditlog.Proposal{
 		Header: executor.newHeader(auditlog.TypeProposal), Proposal: id, Hospital: proposer,
-		Change: auditlog.FormatEntry(motion.Change), Expires: motion.GetExpiry(),
+		Change: auditlog.FormatEntry(motion.Change), Expires: motion.GetExpiry(), Rationale: motion.Rationale,
 	}, nil
 }
 
@@ -291,6 +304,9 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 	for index := range overview.Proposals {
 		proposal := &overview.Proposals[index]
 		proposal.Acceptances = nil
+		if proposal.Outcome == "" {
+			proposal.CurrentValues = proposal.Change.ListCurrentValues(members)
+		}
 		if proposal.ID != proposalID {
 			proposal.Change.Manifest = nil
 		}

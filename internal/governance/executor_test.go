@@ -75,7 +75,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		"change has":                         {Kind: SuspendHospital, Name: strings.Repeat("x", maxChangeBytes)},
 		"manifest has":                       wrongDigest,
 		"manifest is missing":                NewModelChange(nil, file),
-		`rule="summed"`:                      NewModelChange(&invalid, file),
+		`rule "summed"`:                      NewModelChange(&invalid, file),
 	} {
 		t.Run(expected, func(t *testing.T) {
 			newTestLedger(t, 4).requireRefused(0, newProposeAction(change), expected)

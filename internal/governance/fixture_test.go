@@ -173,3 +173,9 @@ func countEntries[T any](entries []any) (count int) {
 	}
 	return count
 }
+
+func (ledger *testLedger) setRetainedModels(models []ModelReference) {
+	ledger.executor.SetStudyContext(StudyContext{
+		ListModels: func(membership.StudyID) []ModelReference { return models },
+	})
+}

@@ -15,7 +15,7 @@ const (
 // IsChangeWaiting reports whether anything waits for the end of the round.
 func (executor *Executor) IsChangeWaiting() bool {
 	return executor.next != executor.current || slices.Contains(executor.actionCounts, MaxActionsPerRound) ||
-		executor.isQuotaExhausted ||
+		executor.isQuotaExhausted || len(executor.leadChanges) > 0 ||
 		slices.ContainsFunc(executor.state.Open, func(proposal Proposal) bool {
 			return proposal.Outcome != "" || executor.isApproved(proposal)
 		})
@@ -28,14 +28,17 @@ func (executor *Executor) IsChangeWaiting() bool {
 func (executor *Executor) GetIdleTimeout() time.Duration {
 	timeout := minIdleTimeout
 	if !slices.ContainsFunc(executor.state.Open, executor.isApproved) {
-		timeout <<= min(executor.state.IdleRoundCount, maxIdleDoublings)
+		timeout <<= min(max(executor.state.IdleRoundCount, executor.studies.IdleRoundCount), maxIdleDoublings)
 	}
-	return min(timeout, time.Duration(executor.current.Settings.CheckInTimeout))
+	return min(timeout, time.Duration(executor.current.GetStudy(executor.studies.OpenStudy).Settings.CheckInTimeout))
 }
 
-// IsPauseApproved reports whether a quorum has approved a pause of the training, which waits for the end of the round.
+// IsPauseApproved reports whether a quorum has approved a pause or the end of the round's study, which waits for the end
+// of the round.
 func (executor *Executor) IsPauseApproved() bool {
 	return slices.ContainsFunc(executor.state.Open, func(proposal Proposal) bool {
-		return proposal.Change.Kind == PauseTraining && proposal.Outcome == "" && executor.isApproved(proposal)
+		change := &proposal.Change
+		return (change.Kind == PauseTraining || change.Kind == EndStudy) && change.Study == executor.studies.OpenStudy &&
+			proposal.Outcome == "" && executor.isApproved(proposal)
 	})
 }

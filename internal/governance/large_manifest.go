@@ -20,7 +20,7 @@ func (executor *Executor) SetFoundingManifest(manifest *model.Manifest) {
 // carryLargeManifest sets transition.State.LargeManifest.
 func (executor *Executor) carryLargeManifest(transition *Transition) {
 	transition.State.LargeManifest = executor.state.LargeManifest
-	if transition.Replacement != nil && !executor.isProtocol3 && !fitsProposal(&executor.current.Manifest) {
+	if transition.Replacements[0] != nil && !executor.isProtocol3 && !fitsProposal(&executor.current.Manifest) {
 		transition.State.LargeManifest = new(executor.current.Manifest)
 	}
 }

@@ -40,7 +40,7 @@ func TestRollbackRestoresAReplacedManifestThatFitsNoProposal(t *testing.T) {
 		ledger.replaceWithFlatModel(5)
 		ledger.finishRound()
 		ledger.replaceWithFlatModel(6)
-		ledger.executor.SetRetainedModels([]ModelReference{target, other})
+		ledger.setRetainedModels([]ModelReference{target, other})
 		ledger.requireRefused(0, newProposeAction(NewRollbackChange(other, &manifest, model.Optimizer{})),
 			"a rollback that carries none")
 		ledger.applyChange(NewRollbackChange(target, &manifest, model.Optimizer{}), false)
@@ -67,7 +67,7 @@ func TestRollbackRestoresAFoundingManifestThatProtocol3Replaced(t *testing.T) {
 	ledger.executor.UseProtocol3Rules()
 	ledger.replaceWithFlatModel(5)
 	prepareRound := func() {
-		ledger.executor.SetRetainedModels([]ModelReference{target})
+		ledger.setRetainedModels([]ModelReference{target})
 		ledger.executor.SetFoundingManifest(&manifest)
 	}
 	prepareRound()

@@ -77,6 +77,7 @@ func (draft *draft) selectRecords(hospital string, action *Action) *excerpt {
 	slices.Sort(ids)
 	selected := &excerpt{workstationIDs: slices.Compact(ids)}
 	selected.Settings = draft.members.Settings
+	selected.Studies = draft.members.Studies
 	isOwner := map[string]bool{hospital: true}
 	for _, id := range selected.workstationIDs {
 		selected.Workstations = append(selected.Workstations, draft.members.Workstations[id])

@@ -8,11 +8,6 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// SetRetainedModels states the models that a proposal of this round may pin or restore.
-func (executor *Executor) SetRetainedModels(models []ModelReference) {
-	executor.retainedModels = models
-}
-
 // ListProposedPins returns the models that open proposals would pin. They must be retained until the decision.
 func (state *State) ListProposedPins() (digests []wire.Digest) {
 	for _, proposal := range state.Open {
@@ -29,7 +24,7 @@ func (executor *Executor) checkPinProposal(proposer string, change *Change) erro
 		return nil
 	}
 	hasDigest := func(retained ModelReference) bool { return retained.Model == change.Model }
-	if !slices.ContainsFunc(executor.retainedModels, hasDigest) {
+	if !slices.ContainsFunc(executor.studies.ListModels(change.Study), hasDigest) {
 		return fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", change.Model)
 	}
 	for _, other := range executor.state.Open {
@@ -41,17 +36,17 @@ func (executor *Executor) checkPinProposal(proposer string, change *Change) erro
 	return nil
 }
 
-func (change *Change) applyPin(members *membership.Membership) error {
-	pinned := members.PinnedModels
+func (change *Change) applyPin(study *membership.Study) error {
+	pinned := study.PinnedModels
 	switch index := slices.Index(pinned, change.Model); {
 	case change.Kind == PinModel && index >= 0:
 		return fmt.Errorf("model %v is already pinned", change.Model)
 	case change.Kind == PinModel:
-		members.PinnedModels = append(slices.Clip(pinned), change.Model)
+		study.PinnedModels = append(slices.Clip(pinned), change.Model)
 	case index < 0:
 		return fmt.Errorf("model %v is not pinned", change.Model)
 	default:
-		members.PinnedModels = slices.Concat(pinned[:index], pinned[index+1:])
+		study.PinnedModels = slices.Concat(pinned[:index], pinned[index+1:])
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 func TestOnlyAQuorumPinsARetainedModel(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	retained := []wire.Digest{{1}, {2}}
-	ledger.executor.SetRetainedModels([]ModelReference{{Model: retained[0]}, {Model: retained[1]}})
+	ledger.setRetainedModels([]ModelReference{{Model: retained[0]}, {Model: retained[1]}})
 	ledger.requireRefused(0, newProposeAction(Change{Kind: PinModel, Model: wire.Digest{3}}), "is not retained")
 	ledger.proposeChange(Change{Kind: PinModel, Model: retained[0]}, 0, 1, 2)
 	ledger.requireRefused(0, newProposeAction(Change{Kind: PinModel, Model: retained[1]}), "may have only one")

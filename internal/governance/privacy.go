@@ -3,6 +3,7 @@ package governance
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/differential"
@@ -33,7 +34,7 @@ func (action *Action) validateAcceptance() error {
 	if action.Accept == nil {
 		return nil
 	}
-	if action.Withdraw != 0 || !action.IsVote() && action.countOperations() > 0 {
+	if action.Withdraw != 0 || action.Reject != nil || !action.IsVote() && action.countOperations() > 0 {
 		return errors.New("action has an acceptance, expected that alone or with a proposal or an approval")
 	}
 	return action.Accept.Policy.Validate()
@@ -65,7 +66,8 @@ func (executor *Executor) acceptPolicy(hospital membership.Hospital, acceptance 
 // attachAcceptance keeps the acceptance that comes with a vote until proposal id is decided.
 func (executor *Executor) attachAcceptance(id uint64, hospital string, acceptance *membership.Acceptance) {
 	proposal := FindProposal(executor.state.Open, id)
-	if policy, isSet := proposal.Change.GetPolicy(); isSet && acceptance != nil && acceptance.Policy == policy {
+	policy, isSet := proposal.Change.GetPolicy()
+	if isSet && !proposal.Change.isForOtherStudy() && acceptance != nil && acceptance.Policy == policy {
 		proposal.Acceptances = proposal.Acceptances.Insert(hospital, *acceptance)
 	}
 }
@@ -96,15 +98,22 @@ func (boundary *Boundary) listChangedAcceptances(next *membership.Membership) (e
 // checkCohortKeys refuses a new key for a member of the cohort. Another machine under its name would change the set
 // of updates in the sum without a vote.
 func (action *Action) checkCohortKeys(members *membership.Membership, idsByName map[string]int) error {
-	if members.Settings.Privacy != membership.PrivacyCohort {
-		return nil
-	}
-	isInCohort := members.Settings.NewCohortFilter()
+	var rekeyedNames []string
 	for _, enrollment := range action.Enroll {
-		id, isFound := idsByName[enrollment.Name]
-		if isFound && isInCohort(enrollment.Name) && members.Workstations[id].Key != enrollment.Key {
-			return fmt.Errorf("workstation %q is in the cohort, so its key cannot change; enroll the new key under "+
-				"another name, and propose a cohort with that name", enrollment.Name)
+		if id, isFound := idsByName[enrollment.Name]; isFound && members.Workstations[id].Key != enrollment.Key {
+			rekeyedNames = append(rekeyedNames, enrollment.Name)
+		}
+	}
+	for _, study := range members.ListStudies() {
+		if study.IsEnded || len(rekeyedNames) == 0 {
+			continue
+		}
+		cohort := study.ListCohort()
+		for _, name := range rekeyedNames {
+			if _, isInCohort := slices.BinarySearch(cohort, name); isInCohort {
+				return fmt.Errorf("workstation %q is in the cohort of study %q, so its key cannot change; enroll the "+
+					"new key under another name, and propose a cohort with that name", name, study.GetName())
+			}
 		}
 	}
 	return nil

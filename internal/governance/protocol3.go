@@ -22,6 +22,8 @@ func (executor *Executor) applyChange(
 	var err error
 	switch {
 	case executor.isProtocol3:
+	case change.isForOtherStudy():
+		return executor.applyStudyChange(members, change)
 	case change.hasRequest():
 		err = change.verifyRequest()
 	case change.Kind == SetSettings:
@@ -34,7 +36,8 @@ func (executor *Executor) applyChange(
 	}
 	changed, err := executor.attachLargeManifest(change).applyTo(members)
 	if err == nil && !executor.isProtocol3 {
-		err = cmp.Or(changed.CheckQuotaLimit(members), changed.CheckPrecision(members))
+		err = cmp.Or(changed.CheckQuotaLimit(members), changed.CheckPrecision(members),
+			checkStudiesAfter(change, members, changed))
 	}
 	return changed, err
 }

@@ -18,7 +18,7 @@ func TestSecondModelOfARoundWaitsForTheNext(t *testing.T) {
 		replacement Change
 		outcome     string
 	}{{first, ""}, {second, auditlog.OutcomeApplied}} {
-		if actual := ledger.finishRound().Replacement; actual == nil || actual.Model != step.replacement.Model {
+		if actual := ledger.finishRound().Replacements[0]; actual == nil || actual.Model != step.replacement.Model {
 			t.Fatalf("the replacement is %v, expected %v", actual, step.replacement)
 		}
 		ledger.requireOutcome(secondID, step.outcome)
@@ -93,7 +93,7 @@ func TestWithdrawnProposalDoesNotBlockTheNext(t *testing.T) {
 	proposed := NewModelChange(model.NewFlatModel(3))
 	for _, change := range []Change{proposed, {Kind: PinModel, Model: proposed.Model}} {
 		ledger := newTestLedger(t, 4)
-		ledger.executor.SetRetainedModels([]ModelReference{{Model: proposed.Model}})
+		ledger.setRetainedModels([]ModelReference{{Model: proposed.Model}})
 		ledger.requireAccepted(0, Action{Withdraw: ledger.proposeChange(change, 0)})
 		id := ledger.proposeChange(change, 0, 1, 2)
 		ledger.finishRound()

@@ -37,6 +37,14 @@ func (change *Change) GetModelReference() ModelReference {
 // ReplacesModel reports whether change sets the global model and its manifest.
 func (change *Change) ReplacesModel() bool { return change.Kind == SetModel || change.Kind == RollBack }
 
+// CarriesModel reports whether change names a model file that validators must fetch, and has its manifest.
+func (change *Change) CarriesModel() bool {
+	return change.Kind == SetModel || change.Kind == CreateStudy
+}
+
+// CarriesManifest reports whether change may have a manifest. It then sets the model of a study.
+func (change *Change) CarriesManifest() bool { return change.CarriesModel() || change.Kind == RollBack }
+
 // IsRollbackTarget reports whether an open proposal would restore target, which must be retained until the decision.
 func (state *State) IsRollbackTarget(target ModelReference) bool {
 	return slices.ContainsFunc(state.Open, func(proposal Proposal) bool {
@@ -45,7 +53,7 @@ func (state *State) IsRollbackTarget(target ModelReference) bool {
 }
 
 func (executor *Executor) checkRollback(change *Change) error {
-	if change.Kind != RollBack || slices.Contains(executor.retainedModels, change.GetModelReference()) {
+	if change.Kind != RollBack || slices.Contains(executor.studies.ListModels(change.Study), change.GetModelReference()) {
 		return nil
 	}
 	return fmt.Errorf("round %d has no retained model %v with manifest %v; 'fedledger model list' shows the retained "+

@@ -12,7 +12,7 @@ func TestRollbackNeedsARetainedModelWithItsOwnManifest(t *testing.T) {
 	manifest, _ := model.NewFlatModel(77)
 	otherManifest, _ := model.NewFlatModel(78)
 	target := ModelReference{Round: 5, Model: wire.Digest{1}, Manifest: wire.HashBytes(wire.Encode(manifest))}
-	ledger.executor.SetRetainedModels([]ModelReference{target})
+	ledger.setRetainedModels([]ModelReference{target})
 	valid := NewRollbackChange(target, manifest, model.Optimizer{})
 
 	wrongRound := valid
@@ -37,7 +37,7 @@ func TestRollbackNeedsARetainedModelWithItsOwnManifest(t *testing.T) {
 	second.Settings = map[string]string{"server_optimizer": "fedavgm"}
 	ledger.requireRefused(0, newProposeAction(second), "may have only one")
 	transition := ledger.finishRound()
-	if transition.Replacement.Model != target.Model || transition.Membership.Manifest.CountParameters() != 77 {
-		t.Errorf("the replacement is %v, expected %v with its manifest", transition.Replacement, target)
+	if transition.Replacements[0].Model != target.Model || transition.Membership.Manifest.CountParameters() != 77 {
+		t.Errorf("the replacement is %v, expected %v with its manifest", transition.Replacements[0], target)
 	}
 }

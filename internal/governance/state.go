@@ -46,6 +46,10 @@ type Proposal struct {
 	Motion
 	// Approvers holds names of current hospitals, in order of approval.
 	Approvers []string `json:"approvers"`
+	// Rejecters holds the names of those that have recorded a Rejection, even if they approved later.
+	Rejecters []string `json:"rejecters,omitempty"`
+	// CurrentValues is the result of Change.ListCurrentValues, and is set only for an open proposal in an Overview.
+	CurrentValues map[string]string `json:"current_values,omitempty"`
 	// Acceptances holds those that approvers of an open proposal for a privacy policy have signed.
 	Acceptances membership.Acceptances `json:"-" cbor:"acceptances,omitempty"`
 	// Outcome is that of an auditlog.Decision, or empty. Round is the one after which the proposal was closed.

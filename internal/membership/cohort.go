@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -50,29 +49,37 @@ func computeCohortDigest(text string) wire.Digest {
 	return wire.HashBytes(wire.Encode(ParseCohort(text)))
 }
 
+// ListCohort returns the sorted names of the workstations that each release must include, or none.
+func (study *Study) ListCohort() []string {
+	if query := study.GetQuery(); query != nil {
+		return slices.Sorted(slices.Values(query.Workstations))
+	}
+	return ParseCohort(study.Settings.Cohort)
+}
+
 // NewCohortFilter returns a function that reports whether the policy lets the workstation with name take part.
-func (settings *Settings) NewCohortFilter() func(name string) bool {
-	if settings.Privacy != PrivacyCohort {
+func (study *Study) NewCohortFilter() func(name string) bool {
+	names := study.ListCohort()
+	if len(names) == 0 && study.Settings.Privacy != PrivacyCohort {
 		return func(string) bool { return true }
 	}
-	names := ParseCohort(settings.Cohort)
 	return func(name string) bool {
 		_, isFound := slices.BinarySearch(names, name)
 		return isFound
 	}
 }
 
-// GetDefaultCohort returns the setting cohort for all active workstations. If that exceeds MaxCohortBytes, it returns
-// a prefix that does too.
+// GetDefaultCohort returns the setting cohort for the participants' active workstations. If that exceeds
+// MaxCohortBytes, it returns a prefix that does too.
 func (membership *Membership) GetDefaultCohort() string {
-	isSuspended := map[string]bool{}
-	for _, hospital := range membership.Hospitals {
-		isSuspended[hospital.Name] = hospital.IsSuspended
+	isActive := map[string]bool{}
+	for _, hospital := range membership.ListParticipants() {
+		isActive[hospital.Name] = !hospital.IsSuspended
 	}
 	var names []string
 	sizeBytes := 0
 	for _, workstation := range membership.Workstations {
-		if !workstation.IsRevoked && !isSuspended[workstation.Hospital] && sizeBytes <= MaxCohortBytes+1 {
+		if !workstation.IsRevoked && isActive[workstation.Hospital] && sizeBytes <= MaxCohortBytes+1 {
 			names = append(names, workstation.Name)
 			sizeBytes += len(workstation.Name) + len(",")
 		}
@@ -97,8 +104,7 @@ func (settings *Settings) validateCohort() error {
 // CheckCohort requires that rounds of a new cohort can be published. It accepts an empty one, with which founders
 // enroll their workstations before the first vote.
 func (membership *Membership) CheckCohort() error {
-	settings := &membership.Settings
-	names := ParseCohort(settings.Cohort)
+	names := membership.ListCohort()
 	if len(names) == 0 {
 		return nil
 	}
@@ -108,7 +114,8 @@ func (membership *Membership) CheckCohort() error {
 			hospitalsByName[workstation.Name] = workstation.Hospital
 		}
 	}
-	counts := make([]int, len(membership.Hospitals))
+	participants := membership.ListParticipants()
+	counts := make([]int, len(participants))
 	for index, name := range names {
 		hospital, isEnrolled := hospitalsByName[name]
 		if !isEnrolled {
@@ -117,12 +124,14 @@ func (membership *Membership) CheckCohort() error {
 		if index > 0 && names[index-1] == name {
 			return fmt.Errorf("cohort lists %q twice", name)
 		}
-		counts[FindHospital(membership.Hospitals, hospital)]++
+		participant := FindHospital(participants, hospital)
+		if participant < 0 {
+			return fmt.Errorf("cohort lists %q of hospital %q, expected only participants", name, hospital)
+		}
+		counts[participant]++
 	}
-	validatorCount := membership.CountValidators()
 	hospitalCount := len(slices.DeleteFunc(counts, func(count int) bool { return count == 0 }))
-	minCount := max(settings.GetMinNeighborHospitals(validatorCount)+1,
-		identity.GetFaultLimit(validatorCount)+MinSurvivorCount)
+	minCount := max(membership.GetMinNeighborCount()+1, membership.GetCollusionLimit()+MinSurvivorCount)
 	if hospitalCount < minCount {
 		return fmt.Errorf("cohort has workstations of %d hospitals, expected at least %d", hospitalCount, minCount)
 	}

@@ -43,12 +43,17 @@ func (configuration Configuration) Validate() error {
 			return err
 		}
 		value := configuration[key]
-		if value == "" || !utf8.ValidString(value) || strings.ContainsFunc(value, isControlCharacter) {
+		if value == "" || !IsSingleLine(value) {
 			return fmt.Errorf("configuration value %s=%q, expected UTF-8 text without control characters", key, value)
 		}
 		sizeBytes += len(key) + len(value)
 	}
 	return checkRange("the configuration's size in bytes", sizeBytes, 0, MaxConfigurationBytes)
+}
+
+// IsSingleLine accepts UTF-8 text without control characters.
+func IsSingleLine(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, isControlCharacter)
 }
 
 func isControlCharacter(character rune) bool {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/differential"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/layerproof"
@@ -143,14 +142,15 @@ func (membership *Membership) checkNoiseFits(previous *Membership) error {
 	if !settings.IsDifferential() {
 		return nil
 	}
-	weights := make([][]uint64, len(membership.Hospitals))
+	participants := membership.ListParticipants()
+	weights := make([][]uint64, len(participants))
 	for _, workstation := range membership.Workstations {
-		if hospital := FindHospital(membership.Hospitals, workstation.Hospital); !workstation.IsRevoked {
+		if hospital := FindHospital(participants, workstation.Hospital); hospital >= 0 && !workstation.IsRevoked {
 			weights[hospital] = append(weights[hospital], 1)
 		}
 	}
 	weights = slices.DeleteFunc(weights, func(hospital []uint64) bool { return len(hospital) == 0 })
-	honestCount := len(weights) - identity.GetFaultLimit(membership.CountValidators())
+	honestCount := len(weights) - membership.GetCollusionLimit()
 	calibration := membership.NewCalibration(honestCount)
 	if previous != nil && previous.NewCalibration(honestCount) == calibration {
 		return nil // Enrollments need no vote, and must not block unrelated proposals.

@@ -7,7 +7,6 @@ import (
 	"maps"
 
 	"tavora.example/fedledger/internal/differential"
-	"tavora.example/fedledger/internal/identity"
 )
 
 // ExpandBudget returns values with max_rho in place of epsilon, and round_rho in place of rounds. epsilon includes
@@ -75,7 +74,7 @@ func (membership *Membership) DescribeNoise(spentRho differential.Decimal, enrol
 	}
 	var unitCount uint64
 	hospitalCount := 0
-	for _, hospital := range membership.Hospitals {
+	for _, hospital := range membership.ListParticipants() {
 		if enrolledSamples[hospital.Name] == 0 {
 			continue
 		}
@@ -87,9 +86,9 @@ func (membership *Membership) DescribeNoise(spentRho differential.Decimal, enrol
 		}
 	}
 	if hospitalCount == 0 {
-		hospitalCount = len(membership.Hospitals)
+		hospitalCount = len(membership.ListParticipants())
 	}
-	calibration := membership.NewCalibration(hospitalCount - identity.GetFaultLimit(membership.CountValidators()))
+	calibration := membership.NewCalibration(hospitalCount - membership.GetCollusionLimit())
 	return fmt.Sprintf("%s. The noise of a round is as large as the steps of %.0f %ss in one direction, and the "+
 		"enrollments allow at most %d", settings.GetBudget(spentRho).Describe(settings.GetDelta()),
 		calibration.ComputeRelativeNoise(hospitalCount), settings.PrivacyUnit, unitCount)

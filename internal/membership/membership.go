@@ -57,7 +57,12 @@ type Membership struct {
 	Hospitals    []Hospital    `json:"hospitals"`
 	Workstations []Workstation `json:"workstations"`
 	Auditors     []Auditor     `json:"auditors"`
+	// Study is study 0, except in a result of SelectStudy.
 	Study
+	// Studies holds the others by ID, from 1. The slice is immutable too, so a round encodes only those that change.
+	Studies []*wire.Immutable[Study] `json:"-" cbor:"studies,omitempty"`
+	// consortium is nil if Study is study 0.
+	consortium *Membership
 }
 
 // IsLogOnlyAuditor reports whether key is that of an auditor that may not read the models and the aggregates.
@@ -110,7 +115,7 @@ func NewDirectory(membership *Membership) *Directory {
 	for _, name := range membership.ListRefusingHospitals() {
 		isRefusing[indexesByName[name]] = true
 	}
-	isInCohort := membership.Settings.NewCohortFilter()
+	isInCohort := membership.NewCohortFilter()
 	for id, workstation := range membership.Workstations {
 		index, isListed := indexesByName[workstation.Hospital]
 		if !isListed || workstation.IsRevoked {
@@ -118,6 +123,10 @@ func NewDirectory(membership *Membership) *Directory {
 		}
 		directory.idsByKey[workstation.Key] = uint32(id)
 		if membership.Hospitals[index].IsSuspended || membership.IsTrainingPaused() || !isInCohort(workstation.Name) {
+			continue
+		}
+		consent, hasAnswered := membership.findConsent(&membership.Hospitals[index])
+		if !hasAnswered || !consent.IncludesWorkstation(workstation.Name) {
 			continue
 		}
 		directory.activeCounts[index]++

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/layerproof"
 )
@@ -48,7 +47,7 @@ func (study *Study) getBatchEncoding(memberCount, batchSize int, batchWeight uin
 // the hospital with the largest one.
 func (membership *Membership) GetCoarsestEncoding() (encoding model.Encoding, largest Hospital) {
 	memberCount := 0
-	for _, hospital := range membership.Hospitals {
+	for _, hospital := range membership.ListParticipants() {
 		memberCount += hospital.Quota
 		if hospital.Quota > largest.Quota {
 			largest = hospital
@@ -71,7 +70,7 @@ func (membership *Membership) computeWorstRoundingError(memberCount, quota int) 
 	// minimum counts members that reach the reference of the weight cap.
 	capRatio := float64(settings.GetWeightCapRatio())
 	dilution := min(float64(memberCount)/float64(batchSize), max(capRatio*capRatio/settings.MinSurvivorFraction,
-		float64(2*identity.GetFaultLimit(membership.CountValidators())*quota)/float64(batchSize)))
+		float64(2*membership.GetCollusionLimit()*quota)/float64(batchSize)))
 	// Each batch but the last can leave the budget of one member unused.
 	efficiency := float64(batchSize*batchCount*batchCount) / float64(batchSize-1+batchCount*batchCount)
 	batchWeight := math.Ceil(float64(batchSize) * math.Sqrt(max(1, dilution/efficiency)))

@@ -96,6 +96,8 @@ func (charter *Charter) validatePolicy() error {
 		return errors.New("the charter has acceptances, expected none, because the founders accept by signing it")
 	case members.IsBudgetExhausted:
 		return errors.New("the charter has budget_exhausted, which only the ledger sets")
+	case members.Settings.TrainingTime != 0:
+		return errors.New("the charter has training_time, expected that in a proposal, because round 1 has no task")
 	case charter.Version >= firstVersion:
 		return cmp.Or(members.Settings.Privacy.CheckIsChoice(), members.CheckCohort())
 	case members.Settings.Privacy != "" || members.Settings.Cohort != "":

@@ -20,6 +20,9 @@ type Settings struct {
 	CheckInTimeout Duration `json:"check_in_timeout"`
 	// SubmitTimeout runs from the roster's checkpoint.
 	SubmitTimeout Duration `json:"submit_timeout"`
+	// TrainingTime, unless 0, is the time from a task until its round is due. Workstations then train before they
+	// check in.
+	TrainingTime Duration `json:"training_time,omitempty"`
 	// GracePeriod is how long a due phase waits for a silent gateway or a workstation without progress.
 	GracePeriod Duration `json:"grace_period"`
 	// MinNeighborHospitals is m of the abort rule. With 0 it follows the number of validators: f+1+⌊f/4⌋.
@@ -134,6 +137,7 @@ func (settings *Settings) Validate(validatorCount int) error {
 		checkRange("mask_layer_count", settings.GetMaskLayerCount(), 1, escrow.MaxMaskLayerCount),
 		checkRange("investigation_interval", settings.GetInvestigationInterval(), 1, MaxInvestigationInterval),
 		checkRange("retained_rounds", settings.RetainedRounds, 2, maxRetainedRounds),
+		settings.validateTrainingTime(),
 		settings.validatePrivacy(),
 		settings.validateDifferential(),
 		settings.ValidateEncoding(),

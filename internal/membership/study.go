@@ -21,11 +21,51 @@ type Study struct {
 	FormerPolicies map[string]Policy `json:"former_policies,omitempty"`
 	// IsBudgetExhausted is set between rounds, if another release would exceed Settings.MaxRho.
 	IsBudgetExhausted bool `json:"budget_exhausted,omitempty"`
+
+	// The remaining fields are zero in study 0. Terms is replaced, and never modified.
+	Terms       *Terms      `json:"-" cbor:"terms,omitempty"`
+	TermsDigest wire.Digest `json:"-" cbor:"terms_digest,omitzero"`
+	// Consents holds each participant's latest by name, which may be to earlier terms. It is immutable.
+	Consents map[string]Consent `json:"-" cbor:"consents,omitempty"`
+	// IsPausedByLead is separate from IsPaused, so that the lead cannot end a quorum's pause.
+	IsPausedByLead bool `json:"-" cbor:"paused_by_lead,omitempty"`
+	// QueryCount counts the queries that the lead has created without a vote.
+	QueryCount int `json:"-" cbor:"query_count,omitempty"`
+	// HasReleased is set by the first round that is published or fails.
+	HasReleased bool `json:"-" cbor:"released,omitempty"`
+	// IsEnded is final. A deleted study has ended, and keeps no model.
+	IsEnded   bool `json:"-" cbor:"ended,omitempty"`
+	IsDeleted bool `json:"-" cbor:"deleted,omitempty"`
 }
 
-// IsTrainingPaused reports a pause by a vote, or for lack of a privacy policy or budget.
+// GetID returns the study's ID.
+func (study *Study) GetID() StudyID {
+	if study.Terms == nil {
+		return 0
+	}
+	return study.Terms.Study
+}
+
+// GetName returns the study's name.
+func (study *Study) GetName() string {
+	if study.Terms == nil {
+		return FoundingStudyName
+	}
+	return study.Terms.Name
+}
+
+// GetQuery returns nil unless the study is a query.
+func (study *Study) GetQuery() *Query {
+	if study.Terms == nil {
+		return nil
+	}
+	return study.Terms.Query
+}
+
+// IsTrainingPaused reports a pause by a vote, by the lead or for lack of a privacy policy or budget, or the end.
 func (study *Study) IsTrainingPaused() bool {
-	return study.IsPaused || study.IsBudgetExhausted || study.Settings.Privacy == PrivacyUndecided
+	return study.IsPaused || study.IsPausedByLead || study.IsEnded || study.IsBudgetExhausted ||
+		study.Settings.Privacy == PrivacyUndecided
 }
 
 // NewStudy returns a study of manifest with the default settings and PrivacyExact.

@@ -3,15 +3,13 @@ package membership
 import (
 	"math"
 	"slices"
-
-	"tavora.example/fedledger/internal/identity"
 )
 
 // MinSurvivorCount applies under any setting, because a sum with one honest update exposes that update.
 const MinSurvivorCount = 2
 
 // ComputeMinSurvivorCount returns how many workstations must be credited, outside the f hospitals with the most
-// credits, for a round to be unmasked.
+// credits, for a round to be unmasked. In a study with terms, f stands for its collusion limit.
 //
 // A hospital needs no vote to revoke its workstations or to be convicted. Each sum below is therefore the largest that
 // any f hospitals would give with their revoked and suspended workstations, up to the quota that a quorum has set.
@@ -19,25 +17,36 @@ const MinSurvivorCount = 2
 //
 // A refusal of the privacy policy lowers nothing, because any number of members refuse without acting.
 func (directory *Directory) ComputeMinSurvivorCount() int {
+	members := directory.membership
 	nameCounts := map[string]int{}
-	isInCohort := directory.membership.Settings.NewCohortFilter()
-	for _, workstation := range directory.membership.Workstations {
+	isInCohort := members.NewCohortFilter()
+	for _, workstation := range members.Workstations {
 		if isInCohort(workstation.Name) {
 			nameCounts[workstation.Hospital]++
 		}
 	}
-	restoredCounts := make([]int, len(directory.activeCounts))
-	for index, hospital := range directory.membership.Hospitals {
-		restoredCounts[index] = max(directory.activeCounts[index], min(nameCounts[hospital.Name], hospital.Quota))
+	maxCounts := map[string]int{}
+	for _, hospital := range members.ListParticipants() {
+		maxCounts[hospital.Name] = min(nameCounts[hospital.Name], hospital.Quota)
 	}
+	restoredCounts := make([]int, len(directory.activeCounts))
+	for index, hospital := range members.Hospitals {
+		restoredCounts[index] = max(directory.activeCounts[index], maxCounts[hospital.Name])
+	}
+	return members.Settings.ComputeMinSurvivorCount(members.GetCollusionLimit(), directory.activeCounts, restoredCounts)
+}
+
+// HasEnoughWorkstations is false if a round must abort even if every eligible workstation takes part.
+func (directory *Directory) HasEnoughWorkstations() bool {
 	members := directory.membership
-	return members.Settings.ComputeMinSurvivorCount(members.CountValidators(), directory.activeCounts, restoredCounts)
+	counts := slices.DeleteFunc(slices.Clone(directory.eligibleCounts), func(count int) bool { return count == 0 })
+	return SumWithoutLargest(counts, 0) >= len(members.ListCohort()) && len(counts) > members.GetMinNeighborCount() &&
+		SumWithoutLargest(counts, members.GetCollusionLimit()) >= directory.ComputeMinSurvivorCount()
 }
 
 // ComputeMinSurvivorCount returns that minimum for hospitals with eligibleCounts workstations, of which any f may have
 // their restoredCounts instead.
-func (settings *Settings) ComputeMinSurvivorCount(validatorCount int, eligibleCounts, restoredCounts []int) int {
-	faultLimit := identity.GetFaultLimit(validatorCount)
+func (settings *Settings) ComputeMinSurvivorCount(faultLimit int, eligibleCounts, restoredCounts []int) int {
 	var enrolledCount, reachableCount int
 	// The sum of counts without the k largest is the maximum, over all limits, of Σ min(count, limit) − k·limit. For
 	// one limit, the best hospitals to restore are simply those that gain the most.
@@ -60,7 +69,7 @@ func (settings *Settings) ComputeMinSurvivorCount(validatorCount int, eligibleCo
 
 // SumWithoutLargest returns the sum of counts without its excludedCount largest elements.
 func SumWithoutLargest(counts []int, excludedCount int) (sum int) {
-	for _, count := range slices.Sorted(slices.Values(counts))[:len(counts)-excludedCount] {
+	for _, count := range slices.Sorted(slices.Values(counts))[:max(0, len(counts)-excludedCount)] {
 		sum += count
 	}
 	return sum

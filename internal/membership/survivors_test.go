@@ -32,7 +32,7 @@ func TestSurvivorMinimumIsTheLargestThatAnyCoalitionCouldRestore(t *testing.T) {
 		}
 		expected := max(membership.MinSurvivorCount, min((enrolledCount+3)/4, reachableCount))
 		settings := membership.Settings{MinSurvivorFraction: 0.25}
-		actual := settings.ComputeMinSurvivorCount(len(eligibleCounts), eligibleCounts, restoredCounts)
+		actual := settings.ComputeMinSurvivorCount(faultLimit, eligibleCounts, restoredCounts)
 		if actual != expected {
 			t.Fatalf("the minimum is %d, expected %d", actual, expected)
 		}

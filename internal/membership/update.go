@@ -50,6 +50,7 @@ func (settings *Settings) indexFields() map[string]reflect.Value {
 		delete(fields, "privacy")
 		delete(fields, "cohort")
 		delete(fields, "update_bits")
+		delete(fields, "training_time")
 		maps.DeleteFunc(fields, func(name string, _ reflect.Value) bool {
 			return slices.Contains(differentialNames, name)
 		})

@@ -38,6 +38,17 @@ func (membership *Membership) Validate() error {
 		checkRange("the number of validators", membership.CountValidators(), MinValidators, MaxValidators),
 		checkRange("the number of workstations", len(membership.Workstations), 0, MaxWorkstations),
 		checkRange("the number of auditors", len(membership.Auditors), 0, MaxAuditors),
+		membership.ValidateStudy(),
+	)
+	if err != nil {
+		return err
+	}
+	return membership.ValidateRecords()
+}
+
+// ValidateStudy is the part of Validate that concerns the embedded study.
+func (membership *Membership) ValidateStudy() error {
+	err := cmp.Or(
 		membership.Settings.Validate(membership.CountValidators()),
 		membership.Manifest.Validate(),
 		membership.Configuration.Validate(),
@@ -45,7 +56,11 @@ func (membership *Membership) Validate() error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(membership.checkPatientTensors(), membership.ValidateRecords())
+	// Only a query is bound to one release, and to the rule against overlapping cohorts.
+	if isQuery := membership.GetQuery() != nil; membership.Manifest.IsSummed() != isQuery {
+		return errors.New("the tensors of a query are summed, and those of any other study are not")
+	}
+	return membership.checkPatientTensors()
 }
 
 // ValidateRecords is the part of Validate that also holds for any subset of the records.

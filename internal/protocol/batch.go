@@ -48,7 +48,7 @@ type Countersignature struct {
 	_ struct{} `cbor:",toarray"`
 	// Fingerprint is the little-endian form of the masked update's dispersal fingerprint.
 	Fingerprint []byte
-	// Signature signs the result of AddClippingFlag.
+	// Signature signs the result of AddProvenance.
 	Signature identity.Signature
 }
 
@@ -88,7 +88,8 @@ func AddClippingFlag(domain wire.Domain, contribution wire.Digest, isClipped boo
 // ComputeEntryDigest returns what the signature in entry signs.
 func ComputeEntryDigest(domain wire.Domain, entry *auditlog.Contribution) wire.Digest {
 	digest := ComputeContributionDigest(domain, entry.SampleCount, entry.GetUpdateDigest(), entry.BatchBinding)
-	return AddClippingFlag(domain, digest, entry.IsClipped)
+	digest = AddClippingFlag(domain, digest, entry.IsClipped)
+	return AddProvenance(domain, digest, entry.Study, Provenance{entry.TrainerDigest, entry.DataVersion})
 }
 
 // BatchManifest is a commitment with one countersignature for each member.
@@ -103,6 +104,8 @@ type BatchManifest struct {
 	ClippedMembers Bitmap `cbor:",omitempty"`
 	// NormLevels is the median of all reports that the gateway has received from its own hospital in this round.
 	NormLevels model.NormLevels `cbor:",omitempty"`
+	// Provenances is parallel to the members, or empty if that of each is zero.
+	Provenances []Provenance `cbor:",omitempty"`
 }
 
 // ComputeBinding returns the batch binding that the member at index signs. challenge is that of the commitment.

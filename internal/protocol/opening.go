@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -12,6 +14,8 @@ import (
 
 // Opening is all that a workstation must know to take part in a round. The round_open entry holds the
 // wire.HashBytes of its encoding.
+//
+// A task entry holds that of an Opening too, which has no epoch, round, Hospitals or EnrollmentDigests.
 type Opening struct {
 	Domain    wire.Domain
 	Hospitals []membership.Hospital
@@ -33,6 +37,35 @@ type Opening struct {
 	Steps []ModelStep `cbor:",omitempty"`
 	// SpentRho is the cost of all earlier releases with differential privacy.
 	SpentRho differential.Decimal `cbor:",omitempty"`
+	// Task is the number of the study's task: that of the round after the one which issued it. It is 0 while the study
+	// cannot train, and in a ledger that has neither a second study nor a training time.
+	Task uint64 `cbor:",omitempty"`
+	// Terms, Consents and IsEnded are those of membership.Study. IsPaused is set with IsEnded.
+	Terms    *membership.Terms             `cbor:",omitempty"`
+	Consents map[string]membership.Consent `cbor:",omitempty"`
+	IsEnded  bool                          `cbor:",omitempty"`
+}
+
+// GetStudyID returns the ID of the opening's study.
+func (opening *Opening) GetStudyID() membership.StudyID {
+	if opening.Terms == nil {
+		return 0
+	}
+	return opening.Terms.Study
+}
+
+// GetMembership returns the hospitals and the study, without workstations, auditors or other studies.
+func (opening *Opening) GetMembership() *membership.Membership {
+	study := membership.Study{
+		Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused,
+		Configuration: opening.Configuration, Acceptances: opening.Acceptances,
+		IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
+		Terms:             opening.Terms, Consents: opening.Consents, IsEnded: opening.IsEnded,
+	}
+	if study.Terms != nil {
+		study.TermsDigest = study.Terms.ComputeDigest(opening.Domain.Ledger)
+	}
+	return &membership.Membership{Hospitals: opening.Hospitals, Study: study}
 }
 
 // GetEnrollmentDigest returns the digest of the enrollments of hospital, or 0 if the opening has none.
@@ -107,6 +140,17 @@ type Roster struct {
 	ClipScale      uint64               `cbor:",omitempty"`
 	NoiseCoverage  differential.Decimal `cbor:",omitempty"`
 	NoiseVariances []uint64             `cbor:",omitempty"`
+	// The remaining fields are zero in study 0. The masks depend on the roster's digest, and so on the study's terms.
+	Study          membership.StudyID `cbor:",omitempty"`
+	TermsDigest    wire.Digest        `cbor:",omitzero"`
+	CollusionLimit int                `cbor:",omitempty"`
+	// LeftHospitals lists those that have left the study after the opening. Their check-ins are left out.
+	LeftHospitals []string `cbor:",omitempty"`
+}
+
+// GetCollusionLimit returns the number of the roster's hospitals that are assumed to collude.
+func (roster *Roster) GetCollusionLimit() int {
+	return cmp.Or(roster.CollusionLimit, identity.GetFaultLimit(roster.ValidatorCount))
 }
 
 // GetWeight returns the weight of the member at position, which checked in with sampleCount, and the roster's total.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -47,12 +48,16 @@ func requireEachFieldSigned[T any](t *testing.T, computeDigest func(*T, wire.Dom
 	visitNumbers(root, "", func(string, reflect.Value) {})
 	original := computeDigest(&signed.Value, signed.Domain)
 	visitNumbers(root, "", func(path string, number reflect.Value) {
-		number.SetUint(1)
+		if number.Kind() == reflect.String {
+			number.SetString("1")
+		} else {
+			number.SetUint(1)
+		}
 		if isSigned := computeDigest(&signed.Value,
 			signed.Domain) != original; isSigned == slices.Contains(excluded, path) {
 			t.Fatalf("%T: %s is signed: %t, expected the opposite", signed.Value, path, isSigned)
 		}
-		number.SetUint(0)
+		number.SetZero()
 	})
 }
 
@@ -71,6 +76,14 @@ func TestEachFieldIsSigned(t *testing.T) {
 	})
 	requireEachFieldSigned(t, func(value *acknowledged[BatchManifest], domain wire.Domain) wire.Digest {
 		return ComputeAcknowledgementDigest(domain, value.Subject.ComputeDigest(domain), value.Accepted)
+	})
+	type origin struct {
+		Contribution wire.Digest
+		Study        membership.StudyID
+		Provenance   Provenance
+	}
+	requireEachFieldSigned(t, func(value *origin, domain wire.Domain) wire.Digest {
+		return AddProvenance(domain, value.Contribution, value.Study+1, value.Provenance)
 	})
 	type contribution struct {
 		SampleCount             uint32

@@ -110,6 +110,8 @@ type Request struct {
 	Evidence *layerproof.Evidence `cbor:",omitempty"`
 	// IsClipped is the argument of AddClippingFlag with which Countersignature was signed.
 	IsClipped bool `cbor:",omitempty"`
+	// Provenance is the argument of AddProvenance with which Countersignature was signed.
+	Provenance Provenance `cbor:",omitzero"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// IsPacked asks GetArtifact for the bytes from Start to End of an aggregate in the encoding of package rice.

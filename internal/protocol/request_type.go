@@ -72,7 +72,10 @@ func listCheckIn(request *Request) []any {
 }
 
 func listCountersignature(request *Request) []any {
-	return []any{&request.Round, &request.Digest, &request.Countersignature, &request.Evidence, &request.IsClipped}
+	return []any{
+		&request.Round, &request.Digest, &request.Countersignature, &request.Evidence, &request.IsClipped,
+		&request.Provenance,
+	}
 }
 
 // listElements returns pointers to the fields that the wire type of request.Operation holds.

@@ -2,9 +2,7 @@ package round
 
 import (
 	"fmt"
-	"slices"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -14,6 +12,7 @@ const coverMargin = 8
 
 // checkUnmaskingIsSafe applies the abort rule. f hospitals can subtract their own updates from the aggregate, so what
 // remains without any f must have enough survivors, enough of comparable weight, and no part that they could unmask.
+// In a study with terms, its collusion limit takes the place of f here, in the weights and in the noise.
 func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, action string) error {
 	if err := state.checkCohortIsComplete(roster, isSurvivor, action); err != nil {
 		return err
@@ -21,7 +20,7 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 	if err := roster.checkCoverage(isSurvivor, action); err != nil {
 		return err
 	}
-	faultLimit := identity.GetFaultLimit(len(state.Committee.Keys))
+	faultLimit := roster.GetCollusionLimit()
 	minSurvivorCount := state.Directory.ComputeMinSurvivorCount()
 	survivorCount := roster.countOutsideLargestHospitals(func(position int) bool { return isSurvivor[position] })
 	if survivorCount < minSurvivorCount {
@@ -45,7 +44,7 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 			"with the most, expected at least %d",
 			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)
 	}
-	expected := state.Study.Settings.GetMinNeighborHospitals(len(state.Committee.Keys))
+	expected := state.Membership.GetMinNeighborCount()
 	if position, hospitalCount, isFound := roster.Graph.FindIsolated(isSurvivor, expected); isFound {
 		return fmt.Errorf("%s has neighbors that %s in %d other hospitals, expected at least %d",
 			state.Membership.Workstations[roster.Members[position].Workstation].Name, action, hospitalCount, expected)
@@ -66,20 +65,15 @@ func computeMinCoverCount(minSurvivorCount int) int {
 	return max(membership.MinSurvivorCount, (minSurvivorCount+1)/2)
 }
 
-// HasEnoughWorkstations is false if the round must abort even if every eligible workstation takes part.
+// HasEnoughWorkstations is that of the round's Directory.
 func (context *Context) HasEnoughWorkstations() bool {
-	validatorCount := len(context.Committee.Keys)
-	counts := slices.Clone(context.Directory.GetEligibleCounts())
-	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
-	return context.isCohortEligible() && len(counts) > context.Study.Settings.GetMinNeighborHospitals(validatorCount) &&
-		membership.SumWithoutLargest(counts, identity.GetFaultLimit(validatorCount)) >=
-			context.Directory.ComputeMinSurvivorCount()
+	return context.Directory.HasEnoughWorkstations()
 }
 
 // countOutsideLargestHospitals returns a lower bound on the number of honest members that isSelected accepts.
 func (roster *Roster) countOutsideLargestHospitals(isSelected func(position int) bool) int {
 	counts := roster.countByHospital(isSelected)
-	return membership.SumWithoutLargest(counts, identity.GetFaultLimit(roster.ValidatorCount))
+	return membership.SumWithoutLargest(counts, roster.GetCollusionLimit())
 }
 
 func (roster *Roster) countByHospital(isSelected func(position int) bool) []int {

@@ -61,6 +61,10 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 			Signature:    countersignature.Signature,
 			IsClipped:    manifest.ClippedMembers.IsSet(position),
 			Weight:       state.getAdjustedWeight(member.Workstation),
+
+			Study:         state.Study.GetID(),
+			TrainerDigest: manifest.GetProvenance(position).Trainer,
+			DataVersion:   manifest.GetProvenance(position).DataVersion,
 		})
 	}
 }
@@ -88,6 +92,9 @@ func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.Bat
 	}
 	if len(manifest.ClippedMembers) > len(protocol.NewBitmap(len(members))) {
 		return fmt.Errorf("ClippedMembers has %d bytes for %d members", len(manifest.ClippedMembers), len(members))
+	}
+	if count := len(manifest.Provenances); count != 0 && count != len(members) {
+		return fmt.Errorf("batch has %d provenances, expected 0 or %d", count, len(members))
 	}
 	if err := manifest.NormLevels.Validate(); err != nil {
 		return err
@@ -128,9 +135,10 @@ func (context *Context) FindInvalidCountersignatures(roster *Roster, manifest *p
 		sampleCount := roster.CheckIns[roster.positions[member.Workstation]].SampleCount
 		binding := manifest.ComputeBinding(context.Domain, challenge, index)
 		digest := protocol.ComputeContributionDigest(context.Domain, sampleCount, member.UpdateDigest, binding)
+		digest = protocol.AddClippingFlag(context.Domain, digest, manifest.ClippedMembers.IsSet(index))
 		claims[index] = identity.Claim{
 			Key:       context.Membership.Workstations[member.Workstation].Key,
-			Digest:    protocol.AddClippingFlag(context.Domain, digest, manifest.ClippedMembers.IsSet(index)),
+			Digest:    protocol.AddProvenance(context.Domain, digest, context.Study.GetID(), manifest.GetProvenance(index)),
 			Signature: countersignature.Signature,
 		}
 	}

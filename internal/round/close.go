@@ -127,6 +127,7 @@ func (state *State) failRound(reason error) {
 
 func (state *State) endRound(result auditlog.RoundResult) {
 	result.Header = state.newHeader(auditlog.TypeRoundResult)
+	result.RoundStudy = state.getRoundStudy()
 	result.ContributionCount = state.CountCredits()
 	result.SampleCount = state.creditedSampleCount
 	state.countAdjustments(&result)

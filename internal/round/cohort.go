@@ -19,9 +19,9 @@ type FrozenWeights struct {
 	Weights []uint32
 }
 
-// checkCohortIsComplete keeps each release under PrivacyCohort a sum over the same workstations.
+// checkCohortIsComplete keeps each release of a cohort or an exact query a sum over the same workstations.
 func (context *Context) checkCohortIsComplete(roster *Roster, isSurvivor []bool, action string) error {
-	names := membership.ParseCohort(context.Study.Settings.Cohort)
+	names := context.Study.ListCohort()
 	if len(names) == 0 {
 		return nil
 	}
@@ -35,12 +35,6 @@ func (context *Context) checkCohortIsComplete(roster *Roster, isSurvivor []bool,
 	}
 	return fmt.Errorf("%d of the cohort's %d workstations %s, expected all; the first that is missing is %s",
 		len(names)-len(missing), len(names), action, missing[0])
-}
-
-// isCohortEligible is false if a member of the cohort is revoked or suspended, or its hospital refuses the policy.
-func (context *Context) isCohortEligible() bool {
-	return membership.SumWithoutLargest(context.Directory.GetEligibleCounts(), 0) >=
-		len(membership.ParseCohort(context.Study.Settings.Cohort))
 }
 
 // findFrozenWeights returns nil unless the current cohort has had a release.
@@ -66,9 +60,8 @@ func (roster *Roster) restoreFrozenWeights(context *Context) bool {
 	return true
 }
 
-// carryFrozenWeights also keeps the weights of earlier cohorts, to which a vote may return.
-func (state *State) carryFrozenWeights(next *Snapshot) {
-	next.FrozenWeights = state.StudyState.FrozenWeights
+// freezeWeights also keeps the weights of earlier cohorts, to which a vote may return.
+func (state *State) freezeWeights(next *StudyState) {
 	policy := state.Study.Settings.GetPolicy()
 	mayHaveReleased := state.Phase == protocol.PhaseRecovery || state.Result.AbortReason == errClosureLost.Error()
 	if policy.Privacy != membership.PrivacyCohort || !mayHaveReleased || state.findFrozenWeights() != nil {

@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/differential"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -22,9 +21,9 @@ func (roster *Roster) assignNoise(context *Context) error {
 	countHospitals := func(counts []int) int {
 		return len(slices.DeleteFunc(slices.Clone(counts), func(count int) bool { return count == 0 }))
 	}
-	faultLimit := identity.GetFaultLimit(roster.ValidatorCount)
+	faultLimit := roster.GetCollusionLimit()
 	honestCount := countHospitals(roster.hospitalCounts) - faultLimit
-	if context.Domain.Round <= context.StudyState.LastLowCoverageRound {
+	if context.Domain.Round <= context.getLastLowCoverageRound() {
 		honestCount = min(honestCount, countHospitals(context.Directory.GetEligibleCounts())-2*faultLimit)
 	}
 	calibration := context.Study.NewCalibration(honestCount)
@@ -50,7 +49,7 @@ func (roster *Roster) assignNoise(context *Context) error {
 
 // checkCoverage requires that the survivors outside any f hospitals have added the noise that round_rho needs.
 func (roster *Roster) checkCoverage(isSurvivor []bool, action string) error {
-	faultLimit := identity.GetFaultLimit(roster.ValidatorCount)
+	faultLimit := roster.GetCollusionLimit()
 	survivorCounts := roster.countByHospital(func(position int) bool { return isSurvivor[position] })
 	coverage := differential.ComputeCoverage(survivorCounts, roster.hospitalCounts, faultLimit)
 	if coverage < roster.NoiseCoverage {
@@ -75,14 +74,27 @@ func (state *State) GetBudget() *differential.Budget {
 	return state.Study.Settings.GetBudget(spentRho)
 }
 
-// carryBudget gives next, which has its membership, the accountant's state. No model or policy resets it.
-func (state *State) carryBudget(next *Snapshot) {
-	next.SpentRho = state.StudyState.SpentRho
+// getLastLowCoverageRound does not count the rounds of other studies toward lowCoverageRoundCount.
+func (context *Context) getLastLowCoverageRound() uint64 {
+	last, previous := context.StudyState.LastLowCoverageRound, context.StudyState.Schedule.PreviousRound
+	if previous == 0 || last <= previous {
+		return last
+	}
+	return last + context.Domain.Round - 1 - previous
+}
+
+// chargeBudget updates the accountant's state in next. No model or policy resets it.
+func (state *State) chargeBudget(next *StudyState) {
 	if budget := state.GetBudget(); budget != nil {
 		next.SpentRho = budget.SpentRho
 	}
-	next.Membership.IsBudgetExhausted = next.Membership.Settings.IsBudgetExhaustedAt(next.SpentRho)
-	next.LastLowCoverageRound = state.StudyState.LastLowCoverageRound
+	if mayHaveReleased(state.Result) && !state.Snapshot.IsBeforeProtocol5() {
+		next.ReleaseCount++
+		if !state.Study.Settings.IsDifferential() {
+			next.NoiselessReleaseCount++
+		}
+	}
+	next.LastLowCoverageRound = state.getLastLowCoverageRound()
 	if state.hasTooLittleNoise {
 		next.LastLowCoverageRound = state.Domain.Round + lowCoverageRoundCount
 	}

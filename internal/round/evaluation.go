@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -96,9 +97,8 @@ func (state *State) recordScore(score, deviation float64) (isBest bool) {
 	return false
 }
 
-// carryEvaluation sets next.Evaluation, and marks the best one of models. A new model, a rollback or another first
-// metric starts a new comparison, and the best model of the ended one keeps its mark.
-func (state *State) carryEvaluation(next *Snapshot, models []protocol.RetainedModel, isModelReplaced bool) {
+// markBestModel marks the best one of models. The best model of a comparison that has ended keeps its mark.
+func (state *State) markBestModel(models []protocol.RetainedModel) {
 	for index := range models {
 		if state.evaluation.IsBestModel(models[index]) {
 			models[index].IsBest = true
@@ -106,14 +106,11 @@ func (state *State) carryEvaluation(next *Snapshot, models []protocol.RetainedMo
 			models[index].IsBest = false
 		}
 	}
-	if !isModelReplaced && next.getFirstMetric() == state.Snapshot.getFirstMetric() {
-		next.Evaluation = state.evaluation
-	}
 }
 
 // getFirstMetric returns the metric that selects the best model, or the zero value.
-func (snapshot *Snapshot) getFirstMetric() model.Metric {
-	metrics := snapshot.Membership.Settings.ListMetrics()
+func getFirstMetric(settings *membership.Settings) model.Metric {
+	metrics := settings.ListMetrics()
 	if len(metrics) == 0 {
 		return model.Metric{}
 	}

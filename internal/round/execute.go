@@ -55,8 +55,7 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		if state.countNotice(payload) {
 			state.sealRoster()
 		}
-	case payload.Kind == protocol.PayloadIdleNotice && !isInvestigating && len(state.CheckIns) == 0:
-		// The first check-in voids these notices, so a round that has a roster had its whole check_in_timeout.
+	case payload.Kind == protocol.PayloadIdleNotice && !isInvestigating && state.CanEndForChange():
 		if state.countNotice(payload) {
 			state.abortRound(ErrEndedForChange)
 		}
@@ -170,17 +169,18 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 		Height:     block.Height,
 		Anchor:     block.Anchor,
 		Certifier:  *state.Committee,
-		StudyState: StudyState{Model: state.Result.ModelDigest},
 		UnixMillis: state.UnixMillis,
 	}
 	if !state.Snapshot.IsProtocol3() {
 		next.FirstProtocol4Round = state.Snapshot.GetFirstProtocol4Round()
 	}
-	replacement := state.applyGovernance(next)
-	state.carryModel(next, replacement)
-	state.carryFrozenWeights(next)
-	state.carryBudget(next)
-	state.carryInvestigation(next)
+	next.Investigation = state.nextSubject
+	transition := state.applyGovernance(next)
+	state.carryStudies(next, transition)
+	next.selectOpenStudy(state.Study.GetID())
+	if transition.StartsEpoch {
+		state.startEpoch(next, transition.Departed)
+	}
 	next.Frontier = state.Frontier.Clone()
 	return next
 }

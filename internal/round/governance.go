@@ -28,50 +28,51 @@ func getMaxArtifactBytes(members *membership.Membership) int {
 	return max(members.Manifest.GetFileSize(), 4*members.Settings.GetUpdateLength(&members.Manifest))
 }
 
-func (snapshot *Snapshot) getMaxArtifactBytes() int {
-	sizeBytes := getMaxArtifactBytes(&snapshot.Membership)
-	for _, published := range snapshot.Published {
-		sizeBytes = max(sizeBytes, published.MaxSizeBytes)
-	}
-	for _, retained := range snapshot.ListModels() {
-		sizeBytes = max(sizeBytes, retained.MaxSizeBytes)
-	}
-	return sizeBytes
+// CanEndForChange reports whether idle notices count. The first check-in voids them, so a round that has a roster had
+// its whole check_in_timeout. A round with a training time can open long before it is due, and its task outlasts it.
+func (state *State) CanEndForChange() bool {
+	return len(state.CheckIns) == 0 || state.Roster == nil && state.Study.Settings.TrainingTime > 0
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
 	if !state.Snapshot.IsProtocol3() {
 		state.Governance.ChargePayload(payload.Author.GetGateway().GetHospital(), len(payload.Body))
 	}
-	for _, entry := range state.Governance.ExecuteSubmission(payload.Author.GetGateway().GetHospital(),
-		decodeValidated[governance.Submission](payload)) {
+	hospital := payload.Author.GetGateway().GetHospital()
+	submission := decodeValidated[governance.Submission](payload)
+	for _, entry := range state.Governance.ExecuteSubmission(hospital, submission) {
 		state.appendEntry(entry)
+	}
+	if submission.Action.Consent != nil && state.Roster == nil {
+		state.recordDeparture(state.Membership.Hospitals[hospital].Name)
 	}
 }
 
 // applyGovernance gives next the membership that follows the ended round, and logs the changes.
-func (state *State) applyGovernance(next *Snapshot) (replacement *governance.Change) {
+func (state *State) applyGovernance(next *Snapshot) *governance.Transition {
 	state.Governance.SuspendHospitals(state.ListGuiltyHospitals())
 	// A validator that left now could not release its shares for the investigation, which may need them.
 	if state.nextSubject != nil && !state.Snapshot.IsProtocol3() {
 		state.Governance.DeferDepartures()
 	}
+	if mayHaveReleased(state.Result) {
+		state.Governance.RecordRelease()
+	}
 	transition := state.Governance.FinishRound(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
 	next.HasDeferredDeparture = transition.HasDeferredDeparture
-	if transition.Replacement != nil {
-		next.Model = transition.Replacement.Model
-	}
 	for _, entry := range transition.Entries {
 		state.appendEntry(entry)
 	}
-	if transition.StartsEpoch {
-		next.Domain.Epoch++
-		next.Departed = transition.Departed
-		state.appendEntry(auditlog.Epoch{
-			Header: state.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch,
-			Validators: auditlog.ListEpochValidators(next.Membership.Hospitals),
-		})
-	}
-	return transition.Replacement
+	return transition
+}
+
+// startEpoch appends the last entry of the ended round.
+func (state *State) startEpoch(next *Snapshot, departed []auditlog.EpochValidator) {
+	next.Domain.Epoch++
+	next.Departed = departed
+	state.appendEntry(auditlog.Epoch{
+		Header: state.newHeader(auditlog.TypeEpoch), Epoch: next.Domain.Epoch,
+		Validators: auditlog.ListEpochValidators(next.Membership.Hospitals),
+	})
 }

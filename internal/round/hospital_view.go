@@ -25,14 +25,8 @@ type HospitalView struct {
 
 // NewHospitalView returns the view of hospital after its first event.
 func NewHospitalView(opening *protocol.Opening, hospital identity.HospitalIndex, enrollment *Enrollment) *HospitalView {
-	members := &membership.Membership{
-		Hospitals: opening.Hospitals, Auditors: enrollment.Auditors,
-		Study: membership.Study{
-			Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused,
-			Configuration: opening.Configuration, Acceptances: opening.Acceptances,
-			IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
-		},
-	}
+	members := opening.GetMembership()
+	members.Auditors = enrollment.Auditors
 	if count := len(enrollment.IDs); count > 0 {
 		members.Workstations = make([]membership.Workstation, enrollment.IDs[count-1]+1)
 	}
@@ -88,7 +82,7 @@ func DecodeRoster(opening *protocol.Opening, data []byte) (*Roster, error) {
 
 // SetRoster completes and keeps roster. It is called once, after the check-in phase.
 func (view *HospitalView) SetRoster(roster *Roster) {
-	// The roster leaves out the check-ins of a hospital that was found guilty during the round.
+	// The roster leaves out the check-ins of a hospital that was found guilty or has left during the round.
 	admissions := map[uint32]Admission{}
 	for position, member := range roster.Members {
 		if admission, isOwn := view.admissions[member.Workstation]; isOwn {

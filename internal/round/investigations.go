@@ -5,16 +5,16 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// isAfterFailure reports whether a round or an investigation has failed since the last published round.
+// isAfterFailure reports whether a round or an investigation has failed since the study's last published round.
 func (state *State) isAfterFailure() bool {
-	return state.Snapshot.IsAfterFailure ||
-		state.Investigation != nil && state.Investigation.Outcome == auditlog.OutcomeFailed
+	return state.StudyState.IsAfterFailure || state.hasInvestigationFailed(state.Study.GetID())
 }
 
 // findTrigger returns the reason why the round is investigated, or "". A quorum has voted for result.
@@ -80,24 +80,8 @@ func (state *State) ListGuiltyHospitals() []string {
 	return state.Investigation.GuiltyHospitals
 }
 
-// removeGuiltyCheckIns keeps the guilty hospitals off this round's roster. Their suspension starts with the next round.
-func (state *State) removeGuiltyCheckIns() {
-	for workstation := range state.CheckIns {
-		if slices.Contains(state.ListGuiltyHospitals(), state.Membership.Workstations[workstation].Hospital) {
-			delete(state.CheckIns, workstation)
-			state.completedCounts[state.Directory.GetEligibleHospital(workstation)]--
-		}
-	}
-}
-
-// carryInvestigation gives next, which has its membership, what the ended round means for investigations.
-func (state *State) carryInvestigation(next *Snapshot) {
-	outcome := state.Result.Outcome
-	next.Investigation = state.nextSubject
-	next.IsAfterFailure = outcome == auditlog.OutcomeFailed ||
-		outcome == auditlog.OutcomeAborted && state.isAfterFailure()
-	if state.Result.IsSkipped() && !state.Roster.HasTwoLayers() {
-		// Nobody can name the source of this aggregate, so all later rounds carry evidence.
-		next.Membership.Settings.MaskLayerCount = escrow.MaxMaskLayerCount
-	}
+// hasInvestigationFailed reports whether that of a round of study id has failed during this round.
+func (state *State) hasInvestigationFailed(id membership.StudyID) bool {
+	return state.Investigation != nil && state.Investigation.Outcome == auditlog.OutcomeFailed &&
+		state.Investigation.Roster.Study == id
 }

@@ -3,7 +3,9 @@ package round
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -13,43 +15,25 @@ func (context *Context) getCurrentModel() protocol.RetainedModel {
 	return context.Models[len(context.Models)-1]
 }
 
-// carryModel sets all that next holds about the global model and its predecessors. next already has the decisions of
-// the ended round, and replacement is the last of those that replaced the model, or nil.
-func (state *State) carryModel(next *Snapshot, replacement *governance.Change) {
-	models := state.listModelsWithResult()
-	state.carryEvaluation(next, models, replacement != nil)
-	if replacement != nil {
-		models = state.appendReplacement(models, next, replacement)
-	}
-	if !state.Snapshot.IsProtocol3() {
-		for index := len(state.Models); index < len(models); index++ {
-			models[index-1].EndRound = state.Domain.Round
-		}
-	}
-	current := models[len(models)-1]
+// advanceModel gives next the result of the ended round.
+func (state *State) advanceModel(next *StudyState) {
+	result := state.Result
+	next.Model = result.ModelDigest
+	next.Models = state.listModelsWithResult()
+	state.markBestModel(next.Models)
+	next.Evaluation = state.evaluation
 	next.NormLevels = state.computeNextNormLevels()
-	next.OptimizerState = state.StudyState.OptimizerState
-	algorithm := state.Study.Settings.GetOptimizer().Algorithm
-	if replacement != nil || state.Result.IsModelApplied {
-		next.NormLevels = current.NormLevels
-		next.OptimizerState = current.OptimizerState
-		algorithm = current.Optimizer.Algorithm
+	if result.Outcome == auditlog.OutcomePublished {
+		next.Published = append(slices.Clip(next.Published), PublishedRound{
+			state.Domain.Round, result.AggregateDigest, result.ModelDigest, getMaxArtifactBytes(state.Membership),
+		})
 	}
-	if next.Membership.Settings.GetOptimizer().Algorithm != algorithm {
-		next.OptimizerState = wire.Digest{}
+	if !result.IsModelApplied {
+		return
 	}
-	state.retainArtifacts(next, models)
-	next.Steps = nil
-	if replacement == nil && !state.Snapshot.IsBeforeProtocol5() {
-		next.Steps = state.listSteps(next.Published)
-	}
-}
-
-// listSteps returns the latest steps, with that of the ended round, whose aggregates are among published.
-func (state *State) listSteps(published []PublishedRound) []protocol.ModelStep {
-	steps := slices.Clone(state.StudyState.Steps)
-	if result := state.Result; result.IsModelApplied {
-		steps = append(steps, protocol.ModelStep{
+	next.OptimizerState = result.OptimizerStateDigest
+	if !state.Snapshot.IsBeforeProtocol5() {
+		next.Steps = append(slices.Clip(next.Steps), protocol.ModelStep{
 			Base: state.StudyState.Model, BaseState: state.StudyState.OptimizerState,
 			Aggregate: result.AggregateDigest, Model: result.ModelDigest, State: result.OptimizerStateDigest,
 			Optimizer: state.Study.Settings.GetOptimizer(), Encoding: state.GetEncoding(),
@@ -57,9 +41,37 @@ func (state *State) listSteps(published []PublishedRound) []protocol.ModelStep {
 			Test:     model.NormTest{Norm: result.AggregateNorm, Budget: result.NormBudget, IsPassed: true},
 		})
 	}
-	return slices.DeleteFunc(steps[max(0, len(steps)-protocol.MaxModelStepCount):], func(step protocol.ModelStep) bool {
-		return len(published) == 0 || step.Encoding.Round < published[0].Round
-	})
+}
+
+// applyModelChanges applies the ended round's decisions to next, whose settings were previous. replacement is the one
+// that has replaced the model, or nil. A new model, a rollback or another first metric starts a new comparison.
+func (state *State) applyModelChanges(next StudyView, previous *membership.Settings, replacement *governance.Change) {
+	settings := &next.Membership.Settings
+	algorithm := previous.GetOptimizer().Algorithm
+	if replacement != nil {
+		added := state.appendReplacement(next, replacement)
+		next.Model = added.Digest
+		next.NormLevels = added.NormLevels
+		next.OptimizerState = added.OptimizerState
+		next.Steps = nil
+		algorithm = added.Optimizer.Algorithm
+	}
+	if settings.GetOptimizer().Algorithm != algorithm {
+		next.OptimizerState = wire.Digest{}
+	}
+	if replacement != nil || getFirstMetric(settings) != getFirstMetric(previous) {
+		next.Evaluation = protocol.EvaluationSummary{}
+	}
+}
+
+// appendModel makes added the current one of models, which the caller owns.
+func (state *State) appendModel(
+	models []protocol.RetainedModel, added protocol.RetainedModel,
+) []protocol.RetainedModel {
+	if !state.Snapshot.IsProtocol3() {
+		models[len(models)-1].EndRound = state.Domain.Round
+	}
+	return append(models, added)
 }
 
 // listModelsWithResult returns a copy of the retained models whose last is the result of the ended round.
@@ -70,7 +82,7 @@ func (state *State) listModelsWithResult() []protocol.RetainedModel {
 	if result.ModelDigest != state.StudyState.Model || result.IsModelApplied && !state.Snapshot.IsProtocol3() {
 		trained := newRetainedModel(state.Domain.Round, result.ModelDigest, state.Membership, state.UnixMillis)
 		trained.IsTrained = true
-		models = append(models, trained)
+		models = state.appendModel(models, trained)
 	}
 	if result.IsModelApplied {
 		last := &models[len(models)-1]
@@ -84,15 +96,22 @@ func (state *State) listModelsWithResult() []protocol.RetainedModel {
 	return models
 }
 
-// appendReplacement appends the model that change, a new model or a rollback, has made the global one.
-func (state *State) appendReplacement(
-	models []protocol.RetainedModel, next *Snapshot, change *governance.Change,
-) []protocol.RetainedModel {
+// appendReplacement appends and returns the model that change, a new model or a rollback, has made the global one.
+func (state *State) appendReplacement(next StudyView, change *governance.Change) protocol.RetainedModel {
+	models := slices.Clone(next.Models)
 	models[len(models)-1].IsReplaced = true
-	added := newRetainedModel(state.Domain.Round, next.Model, &next.Membership, state.UnixMillis)
-	if change.Kind != governance.RollBack {
-		return append(models, added)
+	added := newRetainedModel(state.Domain.Round, change.Model, next.Membership, state.UnixMillis)
+	if change.Kind == governance.RollBack {
+		state.restoreModel(&added, models, change)
 	}
+	next.Models = state.appendModel(models, added)
+	return added
+}
+
+// restoreModel gives added the training state of the target of change, a rollback to one of models.
+func (state *State) restoreModel(
+	added *protocol.RetainedModel, models []protocol.RetainedModel, change *governance.Change,
+) {
 	// The proposal was checked against the retained models, and has kept its target among them.
 	references := listModelReferences(models)
 	index := slices.Index(references, change.GetModelReference())
@@ -108,7 +127,6 @@ func (state *State) appendReplacement(
 	added.OptimizerState = target.OptimizerState
 	added.MaxSizeBytes = target.MaxSizeBytes
 	added.IsTrained = target.IsTrained
-	return append(models, added)
 }
 
 func listModelReferences(models []protocol.RetainedModel) []governance.ModelReference {

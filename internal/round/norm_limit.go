@@ -76,7 +76,7 @@ func (state *State) computeNextNormLevels() model.NormLevels {
 func (state *State) decideNormLevels() (isRepeated bool) {
 	manifest := &state.Study.Manifest
 	current := state.StudyState.NormLevels
-	threshold := state.Committee.GetThreshold()
+	threshold := state.Membership.GetCollusionLimit() + 1
 	switch {
 	case !state.Study.Settings.HasAdaptiveLimits():
 	case state.Snapshot.IsBeforeProtocol5():

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -28,26 +27,24 @@ func newRetainedModel(
 	}
 }
 
-// retainArtifacts sets the retained rounds and models of next, which already has the decisions of the ended round.
-func (state *State) retainArtifacts(next *Snapshot, models []protocol.RetainedModel) {
-	result := state.Result
-	next.Published = slices.Clone(state.StudyState.Published)
-	if result.Outcome == auditlog.OutcomePublished {
-		sizeBytes := getMaxArtifactBytes(state.Membership)
-		published := PublishedRound{state.Domain.Round, result.AggregateDigest, result.ModelDigest, sizeBytes}
-		next.Published = append(next.Published, published)
-	}
-	next.Published = next.Published[max(0, len(next.Published)-next.Membership.Settings.RetainedRounds):]
-	next.Models = next.selectRetainedModels(models)
+// pruneArtifacts drops the rounds, steps and models that view, a study of snapshot, need not keep.
+func (snapshot *Snapshot) pruneArtifacts(view StudyView) {
+	view.Published = view.Published[max(0, len(view.Published)-view.Membership.Settings.RetainedRounds):]
+	view.Models = snapshot.selectRetainedModels(view)
+	steps := slices.Clone(view.Steps[max(0, len(view.Steps)-protocol.MaxModelStepCount):])
+	view.Steps = slices.DeleteFunc(steps, func(step protocol.ModelStep) bool {
+		return len(view.Published) == 0 || step.Encoding.Round < view.Published[0].Round
+	})
 }
 
-// selectRetainedModels returns the elements of models, which is in order of time, that snapshot must keep.
-func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) (retained []protocol.RetainedModel) {
-	isRequired := map[wire.Digest]bool{snapshot.Model: true}
-	for _, published := range snapshot.Published {
+// selectRetainedModels returns the elements of view.Models, which is in order of time, that must be kept.
+func (snapshot *Snapshot) selectRetainedModels(view StudyView) (retained []protocol.RetainedModel) {
+	models := view.Models
+	isRequired := map[wire.Digest]bool{view.Model: true}
+	for _, published := range view.Published {
 		isRequired[published.Model] = true
 	}
-	for _, digest := range snapshot.listPins() {
+	for _, digest := range snapshot.listPins(view) {
 		isRequired[digest] = true
 	}
 	startsPeriod := make([]bool, len(models))
@@ -61,7 +58,7 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 			}
 		}
 	}
-	isEntryRequired := snapshot.markRequiredEntries(models)
+	isEntryRequired := snapshot.markRequiredEntries(view)
 	for index, candidate := range slices.Backward(models) {
 		isRestorable := candidate.IsBest || candidate.IsRestored ||
 			snapshot.Governance.IsRollbackTarget(candidate.GetReference())
@@ -76,20 +73,21 @@ func (snapshot *Snapshot) selectRetainedModels(models []protocol.RetainedModel) 
 	return retained
 }
 
-// markRequiredEntries marks each of models that is recent, a replacement, or the first with a pinned digest. A digest
+// markRequiredEntries marks each model that is recent, a replacement, or the first with a pinned digest. A digest
 // alone does not identify those, because entries with one digest can differ in their manifest and state.
-func (snapshot *Snapshot) markRequiredEntries(models []protocol.RetainedModel) []bool {
+func (snapshot *Snapshot) markRequiredEntries(view StudyView) []bool {
+	models := view.Models
 	isRequired := make([]bool, len(models))
 	if snapshot.IsProtocol3() {
 		return isRequired
 	}
 	isPinned := map[wire.Digest]bool{}
-	for _, digest := range snapshot.listPins() {
+	for _, digest := range snapshot.listPins(view) {
 		isPinned[digest] = true
 	}
 	for index, candidate := range models {
-		isRecent := len(snapshot.Published) > 0 &&
-			max(candidate.Round+1, candidate.EndRound) > snapshot.Published[0].Round
+		isRecent := len(view.Published) > 0 &&
+			max(candidate.Round+1, candidate.EndRound) > view.Published[0].Round
 		isReplacement := index > 0 && models[index-1].IsReplaced
 		isRequired[index] = isRecent || isReplacement || isPinned[candidate.Digest]
 		delete(isPinned, candidate.Digest)
@@ -97,39 +95,64 @@ func (snapshot *Snapshot) markRequiredEntries(models []protocol.RetainedModel) [
 	return isRequired
 }
 
-// listPins returns the digests that are pinned, or proposed for a pin.
-func (snapshot *Snapshot) listPins() []wire.Digest {
-	return slices.Concat(snapshot.Membership.PinnedModels, snapshot.Governance.ListProposedPins())
+// listPins returns the digests that are pinned, proposed for a pin, or being evaluated.
+func (snapshot *Snapshot) listPins(view StudyView) []wire.Digest {
+	return slices.Concat(view.Membership.PinnedModels, snapshot.Governance.ListProposedPins(),
+		snapshot.Membership.ListEvaluatedModels(view.Membership.GetID()))
 }
 
-// ListModels returns the retained models, oldest first; the last is the current one. The caller must not modify them.
-func (snapshot *Snapshot) ListModels() []protocol.RetainedModel {
-	if len(snapshot.Models) > 0 {
-		return snapshot.Models
-	}
-	return []protocol.RetainedModel{newRetainedModel(0, snapshot.Model, &snapshot.Membership, snapshot.UnixMillis)}
-}
-
-// ListArtifacts returns the digests of the models, optimizer states, aggregates and manifests that a validator keeps,
-// most urgent first. A digest may occur more than once.
-func (state *State) ListArtifacts() []wire.Digest {
-	digests := []wire.Digest{state.StudyState.Model}
-	if state.StudyState.OptimizerState != (wire.Digest{}) {
-		digests = append(digests, state.StudyState.OptimizerState)
-	}
-	for _, published := range slices.Backward(state.StudyState.Published) {
-		digests = append(digests, published.Aggregate, published.Model)
-	}
-	var laterManifest wire.Digest
-	for _, retained := range slices.Backward(state.Models) {
-		digests = append(digests, retained.Digest)
-		if retained.Manifest != laterManifest && retained.Manifest != (wire.Digest{}) {
-			digests = append(digests, retained.Manifest)
+// getMaxRetainedBytes bounds the size of each result of ListArtifacts.
+func (snapshot *Snapshot) getMaxRetainedBytes() (sizeBytes int) {
+	for _, view := range snapshot.ListStudies() {
+		for _, published := range view.Published {
+			sizeBytes = max(sizeBytes, published.MaxSizeBytes)
 		}
-		laterManifest = retained.Manifest
-		if retained.OptimizerState != (wire.Digest{}) {
-			digests = append(digests, retained.OptimizerState)
+		for _, retained := range snapshot.ListStudyModels(view.Membership.GetID()) {
+			sizeBytes = max(sizeBytes, retained.MaxSizeBytes)
+		}
+		if terms := view.Membership.Terms; terms != nil {
+			sizeBytes = max(sizeBytes, terms.TrainerSizeBytes)
+		}
+	}
+	return sizeBytes
+}
+
+// ListArtifacts returns ListStudyArtifacts of all studies, which a validator keeps, with the round's study first.
+func (state *State) ListArtifacts() []wire.Digest {
+	digests := state.Snapshot.ListStudyArtifacts(state.Study.GetID())
+	for _, study := range state.Membership.ListStudies() {
+		if study.GetID() != state.Study.GetID() {
+			digests = append(digests, state.Snapshot.ListStudyArtifacts(study.GetID())...)
 		}
 	}
 	return digests
+}
+
+// ListStudyArtifacts returns the digests of the models, optimizer states, aggregates, manifests, trainer and evaluated
+// model of study id, most urgent first. A digest may occur more than once.
+func (snapshot *Snapshot) ListStudyArtifacts(id membership.StudyID) []wire.Digest {
+	view, isFound := snapshot.GetStudy(id)
+	if !isFound {
+		return nil
+	}
+	digests := []wire.Digest{view.Model, view.OptimizerState}
+	if terms := view.Membership.Terms; terms != nil {
+		digests = append(digests, terms.Trainer)
+		if terms.Query != nil && !view.Membership.IsEnded {
+			digests = append(digests, terms.Query.EvaluatedModel)
+		}
+	}
+	for _, published := range slices.Backward(view.Published) {
+		digests = append(digests, published.Aggregate, published.Model)
+	}
+	var laterManifest wire.Digest
+	for _, retained := range slices.Backward(snapshot.ListStudyModels(id)) {
+		digests = append(digests, retained.Digest)
+		if retained.Manifest != laterManifest {
+			digests = append(digests, retained.Manifest)
+		}
+		laterManifest = retained.Manifest
+		digests = append(digests, retained.OptimizerState)
+	}
+	return slices.DeleteFunc(digests, func(digest wire.Digest) bool { return digest == wire.Digest{} })
 }

@@ -56,6 +56,13 @@ func (ledger *retentionLedger) publishRound(duration time.Duration, replacement 
 	ledger.openRound(&next)
 }
 
+func (ledger *retentionLedger) carryModel(next *Snapshot, replacement *governance.Change) {
+	view, _ := next.GetStudy(0)
+	ledger.advanceModel(view.StudyState)
+	ledger.applyModelChanges(view, &ledger.Study.Settings, replacement)
+	next.pruneArtifacts(view)
+}
+
 func (ledger *retentionLedger) publishRounds(roundCount int) {
 	for range roundCount {
 		ledger.publishRound(roundDuration, nil)
@@ -105,7 +112,7 @@ func TestReplacedModelIsRetainedWithItsManifest(t *testing.T) {
 	if !ledger.isRetained(deriveModel(3)) || !ledger.isRetained(wire.HashBytes(wire.Encode(oldManifest))) {
 		t.Errorf("the models are %+v, expected that of round 3 and its manifest", ledger.Models)
 	}
-	if actual, expected := ledger.Snapshot.getMaxArtifactBytes(), oldManifest.GetFileSize(); actual < expected {
+	if actual, expected := ledger.Snapshot.getMaxRetainedBytes(), oldManifest.GetFileSize(); actual < expected {
 		t.Errorf("artifacts may have %d bytes, expected the %d of the replaced model", actual, expected)
 	}
 }

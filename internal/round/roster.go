@@ -50,6 +50,28 @@ func (state *State) admitCheckIns(certificate *protocol.CheckInCertificate) {
 	state.acceptGroup(group, admitted)
 }
 
+// recordDeparture follows a consent of hospital during the check-in phase.
+func (state *State) recordDeparture(hospital string) {
+	next := state.Governance.GetNextMembership().SelectStudy(state.Study.GetID())
+	if state.Membership.HasJoined(hospital) && !next.HasJoined(hospital) && !state.isExcluded(hospital) {
+		state.leftHospitals = append(state.leftHospitals, hospital)
+	}
+}
+
+// isExcluded reports whether the roster leaves out hospital, whose suspension or departure starts with the next round.
+func (state *State) isExcluded(hospital string) bool {
+	return slices.Contains(state.ListGuiltyHospitals(), hospital) || slices.Contains(state.leftHospitals, hospital)
+}
+
+func (state *State) removeExcludedCheckIns() {
+	for workstation := range state.CheckIns {
+		if state.isExcluded(state.Membership.Workstations[workstation].Hospital) {
+			delete(state.CheckIns, workstation)
+			state.completedCounts[state.Directory.GetEligibleHospital(workstation)]--
+		}
+	}
+}
+
 // sealRoster ends the check-in phase. A roster that could not be unmasked even with no dropout aborts the round.
 func (state *State) sealRoster() {
 	// With a roster, this round could be investigated too, and faulty hospitals could defer the change forever.
@@ -61,10 +83,16 @@ func (state *State) sealRoster() {
 		state.abortRound(ErrEndedForChange)
 		return
 	}
-	state.removeGuiltyCheckIns()
+	state.removeExcludedCheckIns()
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
 	roster.ValidatorCount = len(state.Committee.Keys)
+	if terms := state.Study.Terms; terms != nil {
+		roster.Study = terms.Study
+		roster.TermsDigest = state.Study.TermsDigest
+		roster.CollusionLimit = terms.CollusionLimit
+		roster.LeftHospitals = state.leftHospitals
+	}
 	roster.HasRandomRing = !state.Snapshot.IsProtocol3() && len(state.Membership.Hospitals) > roster.ValidatorCount
 	roster.HasInternalEdges = !state.Snapshot.IsBeforeProtocol5()
 	var sampleCount uint64

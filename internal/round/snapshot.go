@@ -34,7 +34,12 @@ type Snapshot struct {
 	// when an epoch starts.
 	Certifier  identity.Committee
 	Membership membership.Membership
+	// StudyState is that of study 0. StudyStates is parallel to Membership.Studies, and immutable.
 	StudyState
+	StudyStates []*wire.Immutable[StudyState] `cbor:",omitempty"`
+	// OpenStudy is the study of the round that opens. IsContended is set if another one can train too.
+	OpenStudy   membership.StudyID `cbor:",omitempty"`
+	IsContended bool               `cbor:",omitempty"`
 	// UnixMillis is the latest agreed time.
 	UnixMillis int64
 	Governance governance.State
@@ -43,8 +48,6 @@ type Snapshot struct {
 	Departed []auditlog.EpochValidator
 	// Investigation is nil unless the previous round is investigated.
 	Investigation *investigation.Subject `cbor:",omitempty"`
-	// IsAfterFailure is set from a failed round or investigation until the next published round.
-	IsAfterFailure bool `cbor:",omitempty"`
 	// HasDeferredDeparture is set if the removal or replacement of a validator waits for the end of Investigation.
 	HasDeferredDeparture bool `cbor:",omitempty"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.

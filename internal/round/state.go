@@ -5,7 +5,6 @@
 package round
 
 import (
-	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -27,8 +26,8 @@ type Context struct {
 	SnapshotBytes []byte
 	Domain        wire.Domain
 	Committee     *identity.Committee
-	Membership    *membership.Membership
-	// Study and StudyState are those of the study that the round trains.
+	// Membership embeds Study, which the round trains. That of Snapshot embeds study 0.
+	Membership   *membership.Membership
 	Study        *membership.Study
 	StudyState   *StudyState
 	Directory    *membership.Directory
@@ -37,7 +36,7 @@ type Context struct {
 	OpeningBytes []byte
 	// MaxArtifactBytes bounds the size of each of ListArtifacts.
 	MaxArtifactBytes int
-	// Models is the result of Snapshot.ListModels.
+	// Models is the result of Snapshot.ListStudyModels for Study.
 	Models []protocol.RetainedModel
 }
 
@@ -86,9 +85,11 @@ type State struct {
 	nextNormLevels model.NormLevels
 	// hasTooLittleNoise is set if the close of the uploads has failed the coverage rule.
 	hasTooLittleNoise bool
+	// leftHospitals lists those that have left the study during the check-in phase.
+	leftHospitals []string
 	// nextSubject is set by the result of an investigated round.
 	nextSubject *investigation.Subject
-	// evaluation is Snapshot.Evaluation with the round's own result.
+	// evaluation is StudyState.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
 	// migrated is nil unless an earlier protocol version opened the round.
 	migrated legacyRound
@@ -116,20 +117,10 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 }
 
 func newState(snapshot *Snapshot) (state *State, entry []byte) {
-	members := &snapshot.Membership
-	models := snapshot.ListModels()
-	opening := protocol.Opening{
-		Domain: snapshot.Domain, Hospitals: members.Hospitals, Settings: members.Settings,
-		Manifest: members.Manifest, Model: snapshot.Model, IsPaused: members.IsTrainingPaused(),
-		NormLevels:        snapshot.NormLevels,
-		Acceptances:       members.Acceptances,
-		FormerPolicies:    members.FormerPolicies,
-		AppliedRoundCount: models[len(models)-1].AppliedRoundCount,
-		Configuration:     members.Configuration,
-		Evaluation:        snapshot.Evaluation,
-		Steps:             snapshot.Steps,
-		SpentRho:          snapshot.SpentRho,
-	}
+	view, _ := snapshot.GetStudy(snapshot.OpenStudy)
+	members := view.Membership
+	opening := view.newOpening(snapshot.Domain)
+	opening.Hospitals = members.Hospitals
 	if snapshot.Version >= 4 {
 		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)
 	}
@@ -141,21 +132,21 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 			Committee:        opening.GetCommittee(),
 			Membership:       members,
 			Study:            &members.Study,
-			StudyState:       &snapshot.StudyState,
+			StudyState:       view.StudyState,
 			Directory:        membership.NewDirectory(members),
 			Layout:           opening.GetLayout(),
 			Scheme:           opening.GetScheme(),
 			OpeningBytes:     wire.Encode(opening),
-			MaxArtifactBytes: snapshot.getMaxArtifactBytes(),
-			Models:           models,
+			MaxArtifactBytes: max(getMaxArtifactBytes(members), snapshot.getMaxRetainedBytes()),
+			Models:           snapshot.ListStudyModels(snapshot.OpenStudy),
 		},
 		Height:           snapshot.Height,
 		Frontier:         snapshot.Frontier.Clone(),
 		UnixMillis:       snapshot.UnixMillis,
 		CheckIns:         map[uint32]*protocol.CheckIn{},
 		RecoveryMessages: make([][]byte, members.CountValidators()),
-		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, members),
-		evaluation:       snapshot.Evaluation,
+		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, &snapshot.Membership),
+		evaluation:       view.Evaluation,
 		creditIndexes:    map[uint32]int64{},
 		headsByChain:     map[chainID]*Batch{},
 		earlyBatches:     map[wire.Digest][]*Batch{},
@@ -164,7 +155,12 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		noticeReports:    map[identity.ValidatorIndex]HospitalReport{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
-	state.Governance.SetRetainedModels(listModelReferences(state.Models))
+	state.Governance.SetStudyContext(governance.StudyContext{
+		Ledger: snapshot.Domain.Ledger, OpenStudy: snapshot.OpenStudy, IdleRoundCount: view.Schedule.IdleRoundCount,
+		ListModels: func(id membership.StudyID) []governance.ModelReference {
+			return listModelReferences(snapshot.ListStudyModels(id))
+		},
+	})
 	if snapshot.IsProtocol3() {
 		state.Governance.UseProtocol3Rules()
 	}
@@ -181,8 +177,14 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Epoch:          snapshot.Domain.Epoch,
 		OpeningDigest:  wire.HashBytes(state.OpeningBytes),
 		SnapshotDigest: wire.HashBytes(state.SnapshotBytes),
-		ModelDigest:    snapshot.Model,
+		ModelDigest:    view.Model,
 		MaskLayerCount: state.Scheme.MaskLayerCount,
+		RoundStudy:     state.getRoundStudy(),
+		Task:           opening.Task,
+		TermsDigest:    members.TermsDigest,
+	}
+	if snapshot.OpenStudy != 0 {
+		body.Configuration = opening.Configuration
 	}
 	if updateBits, _ := state.Study.DescribePacking(); updateBits == membership.PackedUpdateBits {
 		body.UpdateBits = updateBits
@@ -190,10 +192,15 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	body.Budget = state.GetBudget()
 	if body.Budget != nil {
 		body.Delta = auditlog.FormatDecimal(members.Settings.GetDelta())
+		body.NoiselessReleaseCount = view.NoiselessReleaseCount
 	}
 	entry = auditlog.FormatEntry(body)
 	state.Frontier.Append(entry)
 	return state, entry
+}
+
+func (context *Context) getRoundStudy() auditlog.RoundStudy {
+	return auditlog.RoundStudy{Study: context.Study.GetID(), PreviousRound: context.StudyState.Schedule.PreviousRound}
 }
 
 // GetOpeningIndex returns the log index of the round_open entry.
@@ -222,7 +229,7 @@ func (state *State) CountCredits() int { return len(state.creditIndexes) }
 
 // CountExpected returns how many workstations of hospital may check in or, after the roster, be credited.
 func (state *State) CountExpected(hospital identity.HospitalIndex) int {
-	if slices.Contains(state.ListGuiltyHospitals(), state.Membership.Hospitals[hospital].Name) {
+	if state.isExcluded(state.Membership.Hospitals[hospital].Name) {
 		return state.completedCounts[hospital] // The roster does not wait for check-ins that it will leave out.
 	}
 	if state.Roster == nil {

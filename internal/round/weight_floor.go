@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -52,7 +51,7 @@ func (roster *Roster) countRemainingCover(coverCounts []int, countPerHospital in
 	for hospital, memberCount := range roster.hospitalCounts {
 		counts[hospital] = max(coverCounts[hospital], min(countPerHospital, memberCount))
 	}
-	return membership.SumWithoutLargest(counts, 2*identity.GetFaultLimit(roster.ValidatorCount))
+	return membership.SumWithoutLargest(counts, 2*roster.GetCollusionLimit())
 }
 
 // listHeaviestFirst returns all positions by descending sample count, and equal ones in ascending order.

@@ -31,6 +31,8 @@ const (
 type Update struct {
 	// IsClipped is signed with the contribution. It must not change after the first call of Countersign.
 	IsClipped bool
+	// Provenance is signed like IsClipped, and must have passed Validate.
+	Provenance protocol.Provenance
 
 	participation *Participation
 	sampleCount   uint32
@@ -157,11 +159,14 @@ func (update *Update) Countersign(commitment *protocol.BatchCommitment) (protoco
 		binding = evidence.Statement.ExtendBinding(domain, challenge, binding)
 	}
 	digest := protocol.ComputeContributionDigest(domain, update.sampleCount, own.UpdateDigest, binding)
-	signature := participation.key.Sign(protocol.AddClippingFlag(domain, digest, update.IsClipped))
+	digest = protocol.AddClippingFlag(domain, digest, update.IsClipped)
+	digest = protocol.AddProvenance(domain, digest, participation.opening.GetStudyID(), update.Provenance)
+	signature := participation.key.Sign(digest)
 	return protocol.Request{
 		Operation: protocol.Countersign, Round: domain.Round, Digest: &challenge, Evidence: evidence,
 		Countersignature: &protocol.Countersignature{Fingerprint: fingerprint, Signature: signature},
 		IsClipped:        update.IsClipped,
+		Provenance:       update.Provenance,
 	}, nil
 }
 

@@ -27,6 +27,7 @@ type batch struct {
 	countersignatures  []*protocol.Countersignature
 	evidence           []*layerproof.Evidence
 	clippedSubmissions protocol.Bitmap
+	provenances        []protocol.Provenance
 	// committedAt is when the submissions got the commitment. progressAt is that or the latest countersignature's time.
 	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
@@ -114,6 +115,12 @@ func (gateway *Gateway) recordCountersignature(submission *Submission, request *
 		}
 		batch.clippedSubmissions.Set(position)
 	}
+	if request.Provenance != (protocol.Provenance{}) {
+		if batch.provenances == nil {
+			batch.provenances = make([]protocol.Provenance, len(batch.submissions))
+		}
+		batch.provenances[position] = request.Provenance
+	}
 	batch.progressAt = gateway.Host.Now()
 	if batch.firstSignedAt.IsZero() {
 		batch.firstSignedAt = batch.progressAt
@@ -178,7 +185,9 @@ func (batch *batch) startAssembly() {
 	encoded := batch.draft
 	batch.setState(bundleAssembling)
 	batch.draft = nil
-	manifest := &protocol.BatchManifest{Commitment: *encoded.commitment, ClippedMembers: batch.clippedSubmissions}
+	manifest := &protocol.BatchManifest{
+		Commitment: *encoded.commitment, ClippedMembers: batch.clippedSubmissions, Provenances: batch.provenances,
+	}
 	for _, countersignature := range batch.countersignatures {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}

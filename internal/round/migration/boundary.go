@@ -36,8 +36,8 @@ func (round *Round) buildNextSnapshot(block *protocol.FinalizedBlock) snapshot {
 	transition := boundary.ComputeTransition()
 	next.Membership = *transition.Membership
 	next.Governance = transition.State
-	if transition.Replacement != nil {
-		next.Model = transition.Replacement.Model
+	if transition.Replacements[0] != nil {
+		next.Model = transition.Replacements[0].Model
 	}
 	for _, entry := range transition.Entries {
 		round.appendEntry(entry)
@@ -54,7 +54,7 @@ func (round *Round) buildNextSnapshot(block *protocol.FinalizedBlock) snapshot {
 	}
 	next.Published = next.Published[max(0, len(next.Published)-next.Membership.Settings.RetainedRounds):]
 	if !round.isVersion1() {
-		round.carryModel(&next, transition.Replacement)
+		round.carryModel(&next, transition.Replacements[0])
 	}
 	next.Frontier = round.frontier
 	return next

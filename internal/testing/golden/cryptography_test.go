@@ -40,6 +40,10 @@ func addDigests(vectors golden.Vectors) {
 	vectors["hash/clipped-contribution"] = protocol.AddClippingFlag(domain, firstDigest, true)
 	vectors["hash/contribution"] = protocol.ComputeContributionDigest(domain, 7, firstDigest, secondDigest)
 	vectors["hash/genesis"] = golden.NewSample[membership.Charter]().ComputeLedgerID()
+	vectors["hash/contribution-provenance"] = protocol.AddProvenance(domain, firstDigest, 3,
+		*golden.NewSample[protocol.Provenance]())
+	vectors["hash/study-terms"] = golden.NewSample[membership.Terms]().ComputeDigest(wire.Digest{1})
+	vectors["hash/study-consent"] = golden.NewSample[membership.Consent]().ComputeDigest(wire.Digest{1})
 	vectors["hash/privacy-acceptance"] = golden.NewSample[membership.Acceptance]().ComputeDigest(wire.Digest{1})
 	vectors["hash/governance-proposal"] = golden.NewSample[governance.Proposal]().ComputeDigest()
 	vectors["hash/manifest"] = golden.NewSample[protocol.BatchManifest]().ComputeDigest(domain)

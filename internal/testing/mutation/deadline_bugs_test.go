@@ -89,7 +89,7 @@ var deadlineBugs = []bug{{
 	detectors: []string{"node/deadline.TestRestartAfterAPauseKeepsTheDeadline"},
 }, {
 	name: "idle notices count after a check-in", file: "round/execute.go",
-	original: " && len(state.CheckIns) == 0:", replacement: ":",
+	original: " && state.CanEndForChange():", replacement: ":",
 	detectors: []string{"node/deadline.TestIdleTimeoutDoesNotShortenARoundWithACheckIn"},
 }, {
 	name: "timeout alone fails a round", file: "node/deadline/failure.go",

@@ -58,8 +58,8 @@ var noiseBugs = []bug{{
 	detectors:   []string{"testing/simulation.TestSkipAndRollbackRefundNoPrivacyBudget"},
 }, {
 	name: "budget: another policy resets it", file: "round/differential.go",
-	original:    "next.SpentRho = state.StudyState.SpentRho",
-	replacement: "",
+	original:    "if budget := state.GetBudget(); budget != nil {",
+	replacement: "next.SpentRho = 0\nif budget := state.GetBudget(); budget != nil {",
 	detectors:   []string{"round.TestLedgerPausesAtItsBudgetAndKeepsItUnderAnotherPolicy"},
 }, {
 	name: "budget: the ledger does not pause", file: "membership/study.go",

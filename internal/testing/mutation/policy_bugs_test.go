@@ -15,12 +15,12 @@ var policyBugs = []bug{{
 	detectors: []string{"testing/privacy.TestCohortFreezesTheWeightCap"},
 }, {
 	name: "cohort: a round without a release drops the frozen weights", file: "round/cohort.go",
-	original:    "next.FrozenWeights = state.StudyState.FrozenWeights",
-	replacement: "if state.Roster != nil { next.FrozenWeights = state.StudyState.FrozenWeights }",
+	original:    "mayHaveReleased := ",
+	replacement: "if state.Roster == nil { next.FrozenWeights = nil }\nmayHaveReleased := ",
 	detectors:   []string{"testing/privacy.TestCohortFreezesTheWeightCap"},
 }, {
 	name: "cohort: a hospital replaces a member's key", file: "governance/privacy.go",
-	original: "isFound && isInCohort(enrollment.Name)", replacement: "isFound && !isInCohort(enrollment.Name)",
+	original: "name); isInCohort {", replacement: "name); !isInCohort {",
 	detectors: []string{"governance.TestHospitalCannotChangeTheCohortAlone"},
 }, {
 	name: "cohort: a new enrollment takes part", file: "membership/cohort.go",

@@ -57,7 +57,7 @@ var privacyBugs = []bug{{
 	detectors: []string{"../workstation.TestGatewayGetsALimitedNumberOfCountersignatures"},
 }, {
 	name: "faulty workstations count as survivors", file: "round/abort_rule.go",
-	original: "identity.GetFaultLimit(roster.ValidatorCount)", replacement: "0",
+	original: "(counts, roster.GetCollusionLimit())", replacement: "(counts, 0)",
 	detectors: []string{"round.TestFaultyWorkstationsDoNotCountAsSurvivors"},
 }, {
 	name: "survivors of any weight cover an update", file: "round/abort_rule.go",

@@ -45,7 +45,7 @@ func (scenario *Scenario) predictOutcome(round int) string {
 	}
 	validatorCount := scenario.CountValidators()
 	faultLimit := identity.GetFaultLimit(validatorCount)
-	minSurvivorCount := settings.ComputeMinSurvivorCount(validatorCount, scenario.Hospitals, scenario.Hospitals)
+	minSurvivorCount := settings.ComputeMinSurvivorCount(faultLimit, scenario.Hospitals, scenario.Hospitals)
 	abortProbability := 0.0
 	for hospital, size := range scenario.Hospitals {
 		abortProbability += float64(size) * scenario.computeIsolationProbability(hospital, certainCounts,

@@ -1,0 +1,88 @@
+package governance
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// checkConsent returns the reason why hospital cannot join or leave with consent, or nil.
+func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *membership.Consent) error {
+	view, err := selectStudy(executor.next, consent.Study)
+	if err != nil {
+		return err
+	}
+	switch previous := view.Consents[hospital.Name]; {
+	case !slices.Contains(view.Terms.Participants, hospital.Name):
+		return fmt.Errorf("the terms of study %q do not name hospital %q", view.GetName(), hospital.Name)
+	case consent.Key != hospital.Key || !consent.Verify(executor.studies.Ledger):
+		return fmt.Errorf("the consent is not signed for this ledger by the hospital's key %v", hospital.Key)
+	case consent.Key == previous.Key && consent.Signature != previous.Signature &&
+		consent.Sequence <= previous.Sequence:
+		return fmt.Errorf("the consent has sequence %d, expected more than %d", consent.Sequence, previous.Sequence)
+	case consent.HasLeft:
+		return nil
+	case view.IsEnded:
+		return fmt.Errorf("study %q has ended", view.GetName())
+	case consent.Terms != view.TermsDigest:
+		return fmt.Errorf("the terms of study %q have digest %v, expected %v; read them again",
+			view.GetName(), view.TermsDigest, consent.Terms)
+	}
+	if query := view.GetQuery(); query != nil && query.EvaluatedModel != (wire.Digest{}) {
+		if source := view.SelectStudy(query.EvaluatedStudy); !source.HasJoined(hospital.Name) {
+			return fmt.Errorf("the query evaluates a model of study %q, which hospital %q has not joined",
+				source.GetName(), hospital.Name)
+		}
+	}
+	return executor.checkChosenWorkstations(view, hospital.Name, consent)
+}
+
+func (executor *Executor) checkChosenWorkstations(
+	view *membership.Membership, hospital string, consent *membership.Consent,
+) error {
+	executor.openDraft()
+	cohort := view.ListCohort()
+	isEnrolled := map[string]bool{}
+	for _, id := range executor.draft.idsByHospital[hospital] {
+		workstation := &executor.draft.members.Workstations[id]
+		isEnrolled[workstation.Name] = !workstation.IsRevoked
+		_, isInCohort := slices.BinarySearch(cohort, workstation.Name)
+		if isInCohort && !consent.IncludesWorkstation(workstation.Name) {
+			return fmt.Errorf("the consent omits workstation %q, without which no round of the cohort is published",
+				workstation.Name)
+		}
+	}
+	for _, name := range consent.Workstations {
+		if !isEnrolled[name] {
+			return fmt.Errorf("hospital %q has no enrolled workstation %q", hospital, name)
+		}
+	}
+	return nil
+}
+
+// recordConsent takes effect when the round ends, except that leaving also applies to its roster.
+func (executor *Executor) recordConsent(
+	hospital *membership.Hospital, consent *membership.Consent,
+) (entry any, err error) {
+	if err := executor.checkConsent(hospital, consent); err != nil {
+		return nil, err
+	}
+	study := *executor.next.GetStudy(consent.Study)
+	if study.Consents[hospital.Name].Signature == consent.Signature {
+		return nil, nil
+	}
+	consents := map[string]membership.Consent{}
+	maps.Copy(consents, study.Consents)
+	consents[hospital.Name] = *consent
+	study.Consents = consents
+	executor.openDraft()
+	executor.draft.members.PutStudy(study)
+	executor.next = executor.draft.members
+	return auditlog.Consent{
+		Header: executor.newHeader(auditlog.TypeConsent), Hospital: hospital.Name, Consent: *consent,
+	}, nil
+}

@@ -1,0 +1,90 @@
+package membership
+
+import (
+	"errors"
+	"slices"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Consent is a hospital's signed statement that it joins or leaves a study. Joining accepts the study's policy.
+type Consent struct {
+	Study StudyID `json:"study"`
+	// Terms is the result of Terms.ComputeDigest.
+	Terms wire.Digest `json:"terms_digest"`
+	// Workstations names those that take part. Without a name all do, those that are enrolled later too.
+	Workstations []string `json:"workstations,omitempty"`
+	// HasLeft also declines a study that the hospital has never joined.
+	HasLeft bool `json:"left,omitempty"`
+	// Sequence orders the consents that one key has signed for Study.
+	Sequence  uint64             `json:"sequence"`
+	Key       identity.PublicKey `json:"key"`
+	Signature identity.Signature `json:"signature"`
+}
+
+// Sign sets Key and Signature.
+func (consent *Consent) Sign(key *identity.PrivateKey, ledger wire.Digest) {
+	consent.Key = key.GetPublicKey()
+	consent.Signature = key.Sign(consent.ComputeDigest(ledger))
+}
+
+// ComputeDigest returns what the hospital signs.
+func (consent *Consent) ComputeDigest(ledger wire.Digest) wire.Digest {
+	return wire.Domain{Ledger: ledger}.Hash("study-consent",
+		consent.Study, consent.Terms, consent.Workstations, consent.HasLeft, consent.Sequence)
+}
+
+// Verify reports whether Key has signed consent for ledger.
+func (consent *Consent) Verify(ledger wire.Digest) bool {
+	return consent.Key.Verify(consent.ComputeDigest(ledger), consent.Signature)
+}
+
+// Validate checks the names.
+func (consent *Consent) Validate() error {
+	if consent.HasLeft && len(consent.Workstations) > 0 {
+		return errors.New("the consent leaves the study and names workstations, expected only one of the two")
+	}
+	return validateNameSet("workstations", consent.Workstations)
+}
+
+// IncludesWorkstation reports whether consent lets the hospital's workstation with name take part.
+func (consent *Consent) IncludesWorkstation(name string) bool {
+	return !consent.HasLeft && (len(consent.Workstations) == 0 || slices.Contains(consent.Workstations, name))
+}
+
+// findConsent returns the answer to the current terms by the current key of hospital. Everybody has joined study 0.
+func (study *Study) findConsent(hospital *Hospital) (consent Consent, isFound bool) {
+	if study.Terms == nil {
+		return Consent{}, true
+	}
+	consent, isFound = study.Consents[hospital.Name]
+	return consent, isFound && consent.Terms == study.TermsDigest && consent.Key == hospital.Key
+}
+
+// HasJoined reports whether the hospital with name has joined the current terms, and may read the study.
+func (membership *Membership) HasJoined(name string) bool {
+	index := FindHospital(membership.Hospitals, name)
+	if index < 0 {
+		return false
+	}
+	consent, isFound := membership.findConsent(&membership.Hospitals[index])
+	return isFound && !consent.HasLeft
+}
+
+// HasJoinedWith reports whether its hospital has joined with workstation, which may then read the study.
+func (membership *Membership) HasJoinedWith(workstation *Workstation) bool {
+	consent := membership.Consents[workstation.Hospital]
+	return !workstation.IsRevoked && membership.HasJoined(workstation.Hospital) &&
+		consent.IncludesWorkstation(workstation.Name)
+}
+
+// ListUndecidedParticipants returns those that have neither joined nor declined the current terms.
+func (membership *Membership) ListUndecidedParticipants() (names []string) {
+	for _, hospital := range membership.ListParticipants() {
+		if _, isFound := membership.findConsent(&hospital); !isFound {
+			names = append(names, hospital.Name)
+		}
+	}
+	return names
+}

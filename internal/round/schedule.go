@@ -1,0 +1,144 @@
+package round
+
+import (
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// A study's backoff is check_in_timeout after its first aborted round, and grows by backoffFactor with each further one.
+const (
+	backoffFactor = 4
+	maxBackoff    = membership.Duration(time.Hour)
+)
+
+// DueTime is Delay after the agreed time SinceUnixMillis.
+type DueTime struct {
+	SinceUnixMillis int64
+	Delay           membership.Duration
+}
+
+// GetRemaining returns the time from the agreed time unixMillis until due, or 0. It is also 0 if the agreed time has
+// moved back, so that a time that was wrong delays nothing.
+func (due DueTime) GetRemaining(unixMillis int64) time.Duration {
+	elapsedMillis := unixMillis - due.SinceUnixMillis
+	if elapsedMillis < 0 || elapsedMillis >= time.Duration(due.Delay).Milliseconds() {
+		return 0
+	}
+	return time.Duration(due.Delay) - time.Duration(elapsedMillis)*time.Millisecond
+}
+
+// Schedule decides when a study that has a task gets its next round.
+type Schedule struct {
+	// PreviousRound is the study's last round, or 0.
+	PreviousRound uint64 `cbor:",omitempty"`
+	// Due is that of the task, delayed by Backoff or by round_period.
+	Due DueTime `cbor:",omitzero"`
+	// Backoff is 0 unless the last round that had its whole check_in_timeout aborted for lack of workstations.
+	Backoff membership.Duration `cbor:",omitempty"`
+	// IdleRoundCount is governance.State.IdleRoundCount for the rounds of this study.
+	IdleRoundCount uint64 `cbor:",omitempty"`
+}
+
+func (snapshot *Snapshot) isScheduled() bool {
+	return len(snapshot.Membership.Studies) > 0 || snapshot.Membership.Settings.TrainingTime > 0
+}
+
+// scheduleStudy updates the task and the schedule of view, which has the decisions of the ended round.
+func (state *State) scheduleStudy(view StudyView) {
+	isOwnRound := view.Membership.GetID() == state.Study.GetID()
+	settings := &view.Membership.Settings
+	// No workstation has masked an update in a round that ended for a change, so its result stays valid.
+	isUsedUp := isOwnRound && !HasEndedForChange(state.Result.AbortReason)
+	schedule := &view.Schedule
+	if isOwnRound {
+		schedule.PreviousRound = state.Domain.Round
+		schedule.IdleRoundCount++
+		if len(state.CheckIns) > 0 {
+			schedule.IdleRoundCount = 0
+		}
+	}
+	isTaskChanged := state.updateTask(view, isUsedUp)
+	trainingDelay := view.Task.Due.GetRemaining(state.UnixMillis)
+	periodDelay := computePeriodDelay(settings, state.UnixMillis)
+	switch {
+	case isOwnRound && !state.wasPreempted():
+		schedule.Backoff = state.computeBackoff()
+		delay := membership.Duration(max(trainingDelay, periodDelay)) + schedule.Backoff
+		schedule.Due = DueTime{state.UnixMillis, delay}
+	case isTaskChanged:
+		// The change may have removed the cause of the backoff. If not, the next abort continues it.
+		delay := max(trainingDelay, min(periodDelay, schedule.Due.GetRemaining(state.UnixMillis)))
+		schedule.Due = DueTime{state.UnixMillis, membership.Duration(delay)}
+	}
+}
+
+// wasPreempted reports whether the round has ended for a change before its workstations had their time to check in.
+func (state *State) wasPreempted() bool {
+	opened := state.Snapshot.UnixMillis
+	window := state.StudyState.Schedule.Due.GetRemaining(opened) + time.Duration(state.Study.Settings.CheckInTimeout)
+	return HasEndedForChange(state.Result.AbortReason) && state.UnixMillis-opened < window.Milliseconds()
+}
+
+func (state *State) computeBackoff() membership.Duration {
+	if state.Result.Outcome != auditlog.OutcomeAborted || state.Result.IsRepeated {
+		return 0
+	}
+	return min(maxBackoff, max(state.Study.Settings.CheckInTimeout, backoffFactor*state.StudyState.Schedule.Backoff))
+}
+
+// computePeriodDelay returns the time until a round must open so that its uploads end with a round_period. Other
+// studies run until then.
+func computePeriodDelay(settings *membership.Settings, unixMillis int64) time.Duration {
+	periodMillis := time.Duration(settings.RoundPeriod).Milliseconds()
+	if periodMillis == 0 {
+		return 0
+	}
+	closeMillis := unixMillis + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout).Milliseconds()
+	return time.Duration(periodMillis-closeMillis%periodMillis) * time.Millisecond
+}
+
+// selectOpenStudy takes the first due study after last, in cyclic order of ID, or else the one that is due first. If no
+// study has a task, study 0 waits for a change.
+func (snapshot *Snapshot) selectOpenStudy(last membership.StudyID) {
+	var minRemaining time.Duration
+	taskCount := 0
+	idCount := membership.StudyID(1 + len(snapshot.StudyStates))
+	for offset := range idCount {
+		id := (last + 1 + offset) % idCount
+		study := &snapshot.StudyState
+		if id != 0 {
+			study = snapshot.StudyStates[id-1].Get()
+		}
+		if study.Task.Number == 0 {
+			continue
+		}
+		remaining := study.Schedule.Due.GetRemaining(snapshot.UnixMillis)
+		if taskCount == 0 || remaining < minRemaining {
+			snapshot.OpenStudy = id
+			minRemaining = remaining
+		}
+		taskCount++
+	}
+	snapshot.IsContended = taskCount > 1
+}
+
+// CheckInStart tells when the check_in_timeout of a round starts to run. Its times count from the opening.
+type CheckInStart struct {
+	// The timeout starts with the first check-in, but not before Earliest.
+	Earliest time.Duration
+	// With HasLatest it starts at Latest even without a check-in.
+	Latest    time.Duration
+	HasLatest bool
+}
+
+// GetCheckInStart is zero in a ledger that has neither a second study nor a training time.
+func (context *Context) GetCheckInStart() CheckInStart {
+	study, now := context.StudyState, context.Snapshot.UnixMillis
+	return CheckInStart{
+		Earliest:  study.Task.Due.GetRemaining(now),
+		Latest:    max(study.Task.Due.GetRemaining(now), study.Schedule.Due.GetRemaining(now)),
+		HasLatest: context.Snapshot.IsContended || study.Task.Due.Delay > 0,
+	}
+}

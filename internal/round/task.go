@@ -1,0 +1,80 @@
+package round
+
+import (
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Task is what a study's workstations train next. Its result is submitted in at most one round that has a roster.
+type Task struct {
+	// Number is protocol.Opening.Task.
+	Number uint64 `cbor:",omitempty"`
+	// Configuration was the study's when the task was issued.
+	Configuration membership.Configuration `cbor:",omitempty"`
+	// Due is the end of the training time.
+	Due DueTime `cbor:",omitzero"`
+	// Digest is that of the result of Snapshot.EncodeTask, and EntryIndex is the log index of the entry that states it.
+	// Both also change when a hospital joins or leaves.
+	Digest     wire.Digest
+	EntryIndex int64
+	// ContentDigest covers what a workstation trains. If that changes, the task is withdrawn.
+	ContentDigest wire.Digest
+}
+
+// EncodeTask returns the protocol.Opening that the latest task entry of study id certifies, or nil if it has none.
+func (snapshot *Snapshot) EncodeTask(id membership.StudyID) []byte {
+	view, isFound := snapshot.GetStudy(id)
+	if !isFound || view.Task.Digest == (wire.Digest{}) {
+		return nil
+	}
+	return wire.Encode(view.newTaskOpening(snapshot.Domain.Ledger))
+}
+
+func (view StudyView) newTaskOpening(ledger wire.Digest) protocol.Opening {
+	opening := view.newOpening(wire.Domain{Ledger: ledger})
+	// The stored settings change only with the study, so a change of the consortium's withdraws no task.
+	opening.Settings = view.Membership.GetStudy(view.Membership.GetID()).Settings
+	return opening
+}
+
+func (view StudyView) computeContentDigest(ledger wire.Digest) wire.Digest {
+	opening := view.newTaskOpening(ledger)
+	opening.Consents = nil
+	opening.Acceptances = nil
+	opening.FormerPolicies = nil
+	if opening.Settings.TrainingTime == 0 {
+		opening.Configuration = view.Membership.Configuration // Nobody trains before the round opens.
+	}
+	return wire.HashBytes(wire.Encode(opening))
+}
+
+// updateTask keeps the task of view unless it is used up or withdrawn, and logs any change of it.
+func (state *State) updateTask(view StudyView, isUsedUp bool) (isChanged bool) {
+	ledger := state.Domain.Ledger
+	task := view.Task
+	members := view.Membership
+	// A query has one release, so it waits for each participant's answer.
+	canTrain := membership.NewDirectory(members).HasEnoughWorkstations() &&
+		(members.GetQuery() == nil || len(members.ListUndecidedParticipants()) == 0)
+	if !canTrain {
+		view.Task = Task{}
+	} else if isUsedUp || task.Number == 0 || view.computeContentDigest(ledger) != task.ContentDigest {
+		view.Task = Task{
+			Number: state.Domain.Round + 1, Configuration: members.Configuration,
+			Due: DueTime{state.UnixMillis, members.Settings.TrainingTime},
+		}
+		view.Task.ContentDigest = view.computeContentDigest(ledger)
+	}
+	view.Task.Digest = wire.HashBytes(wire.Encode(view.newTaskOpening(ledger)))
+	view.Task.EntryIndex = task.EntryIndex
+	if view.Task.Digest == task.Digest {
+		return false
+	}
+	view.Task.EntryIndex = state.appendEntry(auditlog.Task{
+		Header: state.newHeader(auditlog.TypeTask), Study: members.GetID(), Task: view.Task.Number,
+		TaskDigest: view.Task.Digest, PreviousRound: view.Schedule.PreviousRound,
+	})
+	return true
+}
