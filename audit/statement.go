@@ -8,9 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/wire/canonical"
@@ -233,7 +231,7 @@ func (statement *Statement) WriteCSV(output io.Writer) error {
 		"skipped_contributions,skipped_samples,unverified_contributions,unverified_samples,"+
 		"guilty_verdicts,overdue_verdicts,unconfirmed_contributions,unconfirmed_samples")
 	for _, credit := range statement.Credits {
-		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%t,%s,%d,%d,%d,%d,", formatTextCell(credit.Hospital),
+		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%t,%s,%d,%d,%d,%d,", canonical.FormatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
 			rangeCells, statement.IsFinal, statement.Checkpoint,
 			credit.FailedContributions, credit.FailedSamples, credit.SampleQuota, credit.EnrolledSamples)
@@ -250,18 +248,6 @@ func (statement *Statement) formatRange() (header, cells string) {
 		return "first_round,last_round", fmt.Sprintf("%d,%d", statement.FirstRound, statement.LastRound)
 	}
 	return "from,to", formatTime(statement.From) + "," + formatTime(statement.To)
-}
-
-// formatTextCell keeps a spreadsheet from reading text as a formula or a number. Unlike encoding/csv it also quotes
-// semicolons, at which spreadsheets in many locales would start a new cell.
-func formatTextCell(text string) string {
-	if first, _ := utf8.DecodeRuneInString(text); !canonical.IsLetter(first) {
-		text = "'" + text
-	}
-	if strings.ContainsAny(text, ",;\"\t\r\n") {
-		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
-	}
-	return text
 }
 
 func formatTime(value time.Time) string {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 func formatStatement(t *testing.T, log *testLog, period Period) string {
@@ -113,7 +114,7 @@ func TestNamesStayTextInSpreadsheet(t *testing.T) {
 		"北京":           "北京",
 		"\U0002ebf0":   "'\U0002ebf0",
 	} {
-		if actual := formatTextCell(name); actual != expected {
+		if actual := canonical.FormatTextCell(name); actual != expected {
 			t.Errorf("the cell of %q is %q, expected %q", name, actual, expected)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // WorkstationCredit is what one workstation has contributed to the ended rounds of a period.
@@ -34,7 +36,7 @@ func (statement *Statement) WriteWorkstationCSV(output io.Writer) error {
 		"published_samples,aborted_samples,failed_samples,"+rangeHeader+",final,checkpoint")
 	for _, credit := range statement.Workstations {
 		fmt.Fprintf(writer, "%s,%s,%d,%d,%d,%d,%d,%d,%s,%t,%s\n",
-			formatTextCell(credit.Hospital), formatTextCell(credit.Workstation),
+			canonical.FormatTextCell(credit.Hospital), canonical.FormatTextCell(credit.Workstation),
 			credit.PublishedContributions, credit.AbortedContributions, credit.FailedContributions,
 			credit.PublishedSamples, credit.AbortedSamples, credit.FailedSamples,
 			rangeCells, statement.IsFinal, statement.Checkpoint)

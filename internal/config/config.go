@@ -5,7 +5,6 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -164,7 +163,7 @@ func Load(directory string) (Config, error) {
 // checkDurationUnits refuses a TOML integer as a duration, which the decoder reads as nanoseconds.
 func checkDurationUnits(content []byte) error {
 	var values map[string]any
-	if err := decodeContent(FileName, content, &values); err != nil {
+	if err := textfile.DecodeTOML(FileName, content, &values); err != nil {
 		return err
 	}
 	for key, value := range values {
@@ -187,7 +186,7 @@ func LoadDataDirectory(directory string) (string, error) {
 // and a file without any, and names path and the line in its errors.
 func DecodeFile(path string, content []byte, destination any) error {
 	var values map[string]any
-	if err := decodeContent(path, content, &values); err != nil {
+	if err := textfile.DecodeTOML(path, content, &values); err != nil {
 		return err
 	}
 	if len(values) == 0 {
@@ -195,21 +194,5 @@ func DecodeFile(path string, content []byte, destination any) error {
 			"%s sets no key, as after a failed copy; restore it, or write 'version = %d' for the defaults",
 			path, Version)
 	}
-	return decodeContent(path, content, destination)
-}
-
-func decodeContent(path string, content []byte, destination any) error {
-	err := toml.NewDecoder(textfile.NewReader(bytes.NewReader(content))).DisallowUnknownFields().Decode(destination)
-	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
-		line, _ := invalid.Position()
-		return fmt.Errorf("%s:%d: %w", path, line, err)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return textfile.DecodeTOML(path, content, destination)
 }

@@ -57,7 +57,8 @@ func (manifest *Manifest) validateSums() error {
 				"a positive max_row_count, or neither", spec.Name, spec.Rule, manifest.MaxRowCount, Summed)
 		case spec.Rule != Summed:
 		case spec.DType != safetensors.I64 && spec.DType != safetensors.F64 || spec.DType != manifest.Tensors[0].DType:
-			return fmt.Errorf("tensor %q has dtype %s, expected I64 in all tensors or F64 in all", spec.Name, spec.DType)
+			return fmt.Errorf("tensor %q has dtype %s, expected I64 in all tensors or F64 in all",
+				spec.Name, spec.DType)
 		case spec.TiedTo != "" || spec.RoundsTowardZero:
 			return fmt.Errorf("tensor %q is tied or a variance, expected neither with rule %q", spec.Name, Summed)
 		case isNoise && (index == 0 || spec.Name != NoiseTensorName || spec.Bound != 0 || len(spec.Shape) > 0):

@@ -174,7 +174,7 @@ func TestNoisySumsHaveTheStatedSensitivityAndDeviation(t *testing.T) {
 	const elementCount, clipScale = 20_000, 1000
 	bounds := []float64{1, 60, 3600}
 	manifest := newSummedManifest(safetensors.F64, elementCount, elementCount, bounds...)
-	encoding := Encoding{NormLimit: 1, PrivacyUnit: differential.Patient, ClipScale: clipScale << differential.ScaleBits}
+	encoding := Encoding{PrivacyUnit: differential.Patient, ClipScale: clipScale << differential.ScaleBits}
 	var sums [][]int64
 	for _, bound := range bounds {
 		sums = append(sums, slices.Repeat([]int64{int64(bound)}, elementCount))

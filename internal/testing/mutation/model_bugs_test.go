@@ -19,7 +19,7 @@ var modelBugs = []bug{{
 	detectors: []string{"model.TestConcentratedUpdateIsClippedBeforeItCanOverflow"},
 }, {
 	name: "the carries between digits are plain", file: "model/digits.go",
-	original: "+ noise +", replacement: "+ 0*noise[position] +",
+	original: "+ noise +", replacement: "+ 0*noise +",
 	detectors: []string{"model.TestSumsOfDigitsShowOnlyTheirTotal"},
 }, {
 	name: "two mask layers keep a scale that no batch can carry", file: "round/budgets.go",

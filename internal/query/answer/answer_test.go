@@ -1,0 +1,320 @@
+package answer
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"gonum.org/v1/gonum/stat"
+
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/testing/querytest"
+)
+
+func drawRows(seed uint64, count int) []querytest.Row {
+	return querytest.DrawRows(rand.New(rand.NewPCG(seed, 0)), count)
+}
+
+func answerExactly(content string, rows []querytest.Row, suppressesSmallCells bool) *Answer {
+	definition := querytest.Parse(querytest.Exact + content)
+	result := querytest.NewResult(definition, querytest.ComputeSums(definition, rows))
+	return querytest.RequireValue(Compute(definition, result, suppressesSmallCells))
+}
+
+// indexValues returns the values by "TABLE/LABEL/.../STATISTIC".
+func indexValues(answer *Answer) map[string]Value {
+	values := map[string]Value{}
+	for _, table := range answer.Tables {
+		for _, row := range table.Rows {
+			for index, value := range row.Values {
+				path := slices.Concat([]string{table.Name}, row.Labels, table.Statistics[index:][:1])
+				values[strings.Join(path, "/")] = value
+			}
+		}
+	}
+	return values
+}
+
+func checkEstimates(t *testing.T, answer *Answer, expected map[string]float64, tolerance float64) {
+	t.Helper()
+	values := indexValues(answer)
+	for name, estimate := range expected {
+		if actual, isFound := values[name]; !isFound || !(math.Abs(actual.Estimate-estimate) <= tolerance) {
+			t.Errorf("%s is %v, expected %g", name, actual.Estimate, estimate)
+		}
+	}
+}
+
+func TestStatisticsEqualThoseOfTheRows(t *testing.T) {
+	rows := drawRows(1, 700)
+	selectRows := func(isSelected func(querytest.Row) bool) []querytest.Row {
+		return slices.DeleteFunc(slices.Clone(rows), func(row querytest.Row) bool { return !isSelected(row) })
+	}
+	readColumn := func(rows []querytest.Row, source string) (values []float64) {
+		for _, row := range rows {
+			values = append(values, querytest.ParseNumber(row[source]))
+		}
+		return values
+	}
+	countRows := func(source, value, otherSource, otherValue string) float64 {
+		return float64(len(selectRows(func(row querytest.Row) bool {
+			return row[source] == value && row[otherSource] == otherValue
+		})))
+	}
+	complete := selectRows(func(row querytest.Row) bool { return row["weight"] != "" })
+	ages := readColumn(complete, "age")
+	weights := readColumn(selectRows(func(row querytest.Row) bool { return row["weight"] != "" && row["arm"] == "B" }),
+		"weight")
+	truePositives := countRows("died", "1", "predicted", "1")
+	falseNegatives := countRows("died", "1", "predicted", "0")
+	falsePositives := countRows("died", "0", "predicted", "1")
+	answer := answerExactly(querytest.AllKinds, rows, false)
+	checkEstimates(t, answer, map[string]float64{
+		"summary/B/weight/missing":            countRows("arm", "B", "weight", ""),
+		"summary/B/weight/mean":               stat.Mean(weights, nil),
+		"summary/B/weight/variance":           stat.Variance(weights, nil),
+		"covariance/age/weight/covariance":    stat.Covariance(ages, readColumn(complete, "weight"), nil),
+		"covariance/age/weight/correlation":   stat.Correlation(ages, readColumn(complete, "weight"), nil),
+		"covariance/weight/weight/covariance": stat.Variance(readColumn(complete, "weight"), nil),
+		"contingency table/A/1/count":         countRows("arm", "A", "died", "1"),
+		"classes/1/sensitivity":               truePositives / (truePositives + falseNegatives),
+		"classes/0/specificity":               truePositives / (truePositives + falseNegatives),
+		"classes/1/precision":                 truePositives / (truePositives + falsePositives),
+		"classes/1/dice":                      2 * truePositives / (2*truePositives + falsePositives + falseNegatives),
+		"Dice/dice": 2 * sumValues(readColumn(rows, "overlap")) /
+			(sumValues(readColumn(rows, "segmented")) + sumValues(readColumn(rows, "volume"))),
+	}, 1e-10)
+
+	orderedPairCount := 0.0
+	positives := readColumn(selectRows(func(row querytest.Row) bool { return row["died"] == "1" }), "risk")
+	negatives := readColumn(selectRows(func(row querytest.Row) bool { return row["died"] == "0" }), "risk")
+	for _, positive := range positives {
+		for _, negative := range negatives {
+			orderedPairCount += map[bool]float64{true: 1}[positive > negative]
+			orderedPairCount += map[bool]float64{true: 0.5}[positive == negative]
+		}
+	}
+	area := orderedPairCount / float64(len(positives)*len(negatives))
+	median := stat.Quantile(0.5, stat.Empirical, slices.Sorted(slices.Values(readColumn(rows, "age"))), nil)
+	for name, expected := range map[string]float64{"AUROC/auroc": area, "quantiles/0.5/value": median} {
+		if actual := indexValues(answer)[name]; !(actual.Low <= expected && expected <= actual.High) {
+			t.Errorf("%s is %v, expected an interval around %g", name, actual, expected)
+		}
+	}
+	oneStepBins := strings.NewReplacer("bin_width = 0.05", "bin_width = 0.001", "bin_width = 10 ", "bin_width = 1 ")
+	checkEstimates(t, answerExactly(oneStepBins.Replace(querytest.AllKinds), rows, false),
+		map[string]float64{"AUROC/auroc": area, "quantiles/0.5/value": median}, 1e-10)
+}
+
+func TestVarianceFarFromTheCenterIsExact(t *testing.T) {
+	rows := slices.Repeat([]querytest.Row{{"x": "1000000"}}, 99_999)
+	answer := answerExactly("questions = [{kind = 'summary', columns = ['x']}]\n"+
+		"columns.x = {min = 0, max = 1_000_000, decimals = 0}", append(rows, querytest.Row{"x": "999999"}), false)
+	checkEstimates(t, answer, map[string]float64{"summary/x/variance": 1e-5}, 1e-19)
+}
+
+const survivalQuery = `questions = [{kind = "survival", columns = ["days", "died"], positive = 1, by = ["arm"]}]
+columns.days = {min = 0, max = 12, decimals = 0, bin_width = 1}
+columns.died.categories = [0, 1]
+columns.arm.categories = ["A", "B", "C"]
+`
+
+// Arm A has events at 1 and 3 and a censoring at 2, arm B events at 3 and 4, and arm C nobody. The expected events of A
+// are 3/5 and 2/3, with the variances 6/25 and 2/9.
+func TestSurvivalOfFivePatients(t *testing.T) {
+	var rows []querytest.Row
+	for _, text := range []string{"A11", "A20", "A31", "B31", "B41"} {
+		rows = append(rows, querytest.Row{"arm": text[:1], "days": text[1:2], "died": text[2:]})
+	}
+	const score = 2 - 3.0/5 - 2.0/3
+	statistic := score * score / (6.0/25 + 2.0/9)
+	checkEstimates(t, answerExactly(survivalQuery, rows, false), map[string]float64{
+		"survival curve/A/1/survival": 2.0 / 3, "survival curve/A/1/standard_error": 2.0 / 3 * math.Sqrt(1.0/6),
+		"survival curve/A/3/at_risk": 1, "survival curve/A/3/survival": 0,
+		"survival/A/median": 3, "survival/B/median": 3,
+		"log-rank test/chi_square": statistic, "log-rank test/degrees_of_freedom": 1,
+		"log-rank test/p_value": math.Erfc(math.Sqrt(statistic / 2)),
+	}, 1e-12)
+}
+
+func TestFewRowsGiveValidOutput(t *testing.T) {
+	noisy := querytest.Parse(querytest.Differential + querytest.AllKinds)
+	for _, rowCount := range []int{0, 1, 2, 15} {
+		rows := drawRows(2, rowCount)
+		result := querytest.NewNoisyResult(noisy, querytest.ComputeSums(noisy, rows), 20, newRandom(1))
+		for _, answer := range []*Answer{
+			answerExactly(querytest.AllKinds, rows, false), answerExactly(querytest.AllKinds, rows, true),
+			querytest.RequireValue(Compute(noisy, result, true)),
+		} {
+			var text strings.Builder
+			answer.WriteText(&text)
+			output := text.String() + string(answer.FormatCSV()) + string(querytest.RequireValue(json.Marshal(answer)))
+			if strings.Contains(output, "NaN") || strings.Contains(output, "Inf") {
+				t.Errorf("%d rows: the output has a number that is not finite:\n%s", rowCount, output)
+			}
+		}
+	}
+}
+
+func TestImpossibleTotalsAreRefused(t *testing.T) {
+	definition := querytest.Parse(querytest.Exact + querytest.AllKinds)
+	for expected, change := range map[string]func(sums [][]int64){
+		`"count": a count is negative`:   func(sums [][]int64) { sums[0][0] += 1000; sums[0][1] -= 1000 },
+		`"summary": a count is negative`: func(sums [][]int64) { sums[1][0]++ },
+		"exceeds 64 bits":                func(sums [][]int64) { sums[3][0] = model.OverflowedSum },
+	} {
+		sums := querytest.ComputeSums(definition, drawRows(3, 50))
+		change(sums)
+		_, err := Compute(definition, querytest.NewResult(definition, sums), false)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestCSVHasNoFormula(t *testing.T) {
+	answer := answerExactly(`questions = [{name = "=1+1", kind = "count", by = ["@x"]}]
+columns."@x".categories = ['-2;=3,"4"']`, []querytest.Row{{"@x": `-2;=3,"4"`}}, false)
+	records := querytest.RequireValue(csv.NewReader(strings.NewReader(string(answer.FormatCSV()))).ReadAll())
+	expected := []string{"'=1+1", "count", `'@x=-2;=3,"4"`, "all", "count", "1", "", "", "false"}
+	if len(records) != 2 || !slices.Equal(records[1], expected) {
+		t.Errorf("records are %q, expected the header and %q", records, expected)
+	}
+}
+
+// The query gives a reader every total and mean around the small group. Still, cohorts whose small groups differ in
+// size and in their mean must give the same export.
+func TestExportDoesNotGiveASmallCellBack(t *testing.T) {
+	const content = `questions = [
+	{name = "all", kind = "summary", columns = ["age"]},
+	{name = "by sex", kind = "summary", columns = ["age"], by = ["sex"]},
+	{name = "total", kind = "count"},
+	{name = "each sex", kind = "count", by = ["sex"]},
+]
+columns = {age = {min = 18, max = 100, decimals = 0}, sex.categories = ["F", "M", "X"]}
+`
+	for seed := range uint64(10) {
+		rows := drawRows(seed, 400+int(seed))
+		for _, row := range rows {
+			row["sex"] = map[bool]string{true: "F", false: "M"}[row["sex"] == "F"]
+		}
+		export := func(count, age int) string {
+			small := slices.Repeat([]querytest.Row{{"sex": "X", "age": fmt.Sprint(age)}}, count)
+			return string(answerExactly(content, slices.Concat(rows, small), true).FormatCSV())
+		}
+		actual := export(3, 70)
+		if !strings.Contains(actual, "each sex,count,sex=X,all,count,,1,9,true") {
+			t.Fatalf("the small count is not suppressed:\n%s", actual)
+		}
+		var counts, ages []int
+		for count := 1; count < 10; count++ {
+			for age := 20; age <= 100; age += 5 {
+				if export(count, age) == actual {
+					counts = append(counts, count)
+					ages = append(ages, age)
+				}
+			}
+		}
+		t.Logf("seed %d: counts %v, ages %d to %d", seed, slices.Compact(slices.Clone(counts)), slices.Min(ages),
+			slices.Max(ages))
+		if slices.Min(counts) == slices.Max(counts) || slices.Min(ages) == slices.Max(ages) {
+			t.Errorf("seed %d: only the counts %v and ages %v give the export, expected several", seed, counts, ages)
+		}
+	}
+}
+
+func TestProtectedIntervalsHoldTheExactValues(t *testing.T) {
+	for seed := range uint64(30) {
+		rows := drawRows(seed, 30+30*int(seed))
+		exact := indexValues(answerExactly(querytest.AllKinds, rows, false))
+		for name, value := range indexValues(answerExactly(querytest.AllKinds, rows, true)) {
+			expected := exact[name]
+			isCount := strings.HasSuffix(name, "/count")
+			if isCount && protection(10).isSmall(expected.Estimate) != value.IsSuppressed {
+				t.Errorf("seed %d: %s is %v for the count %v", seed, name, value, expected)
+			}
+			if (isCount || value.HasInterval()) && IsKnown(expected.Estimate) &&
+				(value.Low > expected.Estimate+1e-9 || value.High < expected.Estimate-1e-9) {
+				t.Errorf("seed %d: %s is %v, expected an interval around %v", seed, name, value, expected)
+			}
+		}
+	}
+}
+
+func TestExportWithoutSmallCellIsExact(t *testing.T) {
+	content := querytest.AllKinds
+	rows := slices.Repeat(drawRows(1, 200), 10)
+	actual := answerExactly(content, rows, true)
+	if !slices.Equal(actual.FormatCSV(), answerExactly(content, rows, false).FormatCSV()) {
+		t.Errorf("the export differs from the exact answer: %s", actual.Describe())
+	}
+}
+
+// The deviation is that of this query at epsilon 1 with four hospitals.
+func TestNoisyIntervalsCoverTheExactValues(t *testing.T) {
+	const trialCount, rowCount, deviation = 30, 20_000, 24
+	rows := drawRows(1, rowCount)
+	exact := indexValues(answerExactly(querytest.AllKinds, rows, false))
+	definition := querytest.Parse(querytest.Differential + querytest.AllKinds)
+	sums := querytest.ComputeSums(definition, rows)
+	totalCounts := map[string]float64{}
+	coveredCounts := map[string]float64{}
+	for trial := range trialCount {
+		result := querytest.NewNoisyResult(definition, sums, deviation, newRandom(-1-trial))
+		for name, value := range indexValues(querytest.RequireValue(Compute(definition, result, true))) {
+			if expected := exact[name].Estimate; expected != 0 && expected != 1 && value.HasInterval() {
+				kind := name[:strings.Index(name, "/")] + name[strings.LastIndex(name, "/"):]
+				totalCounts[kind]++
+				if !(expected < value.Low || expected > value.High) {
+					coveredCounts[kind]++
+				}
+			}
+		}
+	}
+	var coveredCount, totalCount float64
+	for kind, count := range totalCounts {
+		t.Logf("%s: %.3f of %g", kind, coveredCounts[kind]/count, count)
+		if coverage := coveredCounts[kind] / count; coverage < 0.95-3.5*math.Sqrt(0.05*0.95/float64(trialCount)) {
+			t.Errorf("%s: the coverage is %.3f, expected 0.95", kind, coverage)
+		}
+		coveredCount += coveredCounts[kind]
+		totalCount += count
+	}
+	if coverage := coveredCount / totalCount; len(totalCounts) < 25 || math.Abs(coverage-0.95) > 0.02 {
+		t.Errorf("%d kinds of statistics have the coverage %.3f, expected 0.95", len(totalCounts), coverage)
+	}
+}
+
+func TestNoisyLogRankKeepsItsLevelAndHasPower(t *testing.T) {
+	const trialCount, rowCount, deviation = 200, 600, 10
+	definition := querytest.Parse(querytest.Differential + strings.NewReplacer(
+		"max = 12", "max = 1500", "bin_width = 1", "bin_width = 300", `, "C"`, "").Replace(survivalQuery))
+	countRejections := func(trialCount, rowCount int, hasEffect bool) (count int) {
+		for trial := range trialCount {
+			rows := drawRows(uint64(trial), rowCount)
+			for index := 0; index < len(rows) && !hasEffect; index++ {
+				rows[index]["arm"] = fmt.Sprintf("%c", 'A'+index%2)
+			}
+			result := querytest.NewNoisyResult(definition, querytest.ComputeSums(definition, rows), deviation,
+				newRandom(-1-trial))
+			tables := querytest.RequireValue(readTotals(definition, result)).computeTables(0, true)
+			if indexValues(&Answer{Tables: tables})["log-rank test/p_value"].Estimate < 0.05 {
+				count++
+			}
+		}
+		return count
+	}
+	if count := countRejections(trialCount, rowCount, false); count < 2 || count > trialCount/10 {
+		t.Errorf("%d of %d tests reject equal arms, expected 5%%", count, trialCount)
+	} else {
+		t.Logf("%d of %d tests reject equal arms", count, trialCount)
+	}
+	if count := countRejections(10, 5*rowCount, true); count < 10 {
+		t.Errorf("%d of 10 tests reject a hazard ratio of 2, expected all", count)
+	}
+}

@@ -1,0 +1,70 @@
+package answer
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tavora.example/fedledger/internal/parallel"
+)
+
+// Of replicateCount replicates, tailCount are outside a 95% interval on each side.
+const replicateCount, tailCount = 999, 24
+
+// simulateIntervals gives the values of tables their 95% intervals. It adds the noise again, many times, and takes the
+// percentiles of each statistic. The seeds are fixed, so every reader gets the same intervals.
+func (totals *totals) simulateIntervals(tables []*Table) {
+	replicates := make([][]Value, replicateCount)
+	parallel.ForEach(replicateCount, func(index int) {
+		replicate := *totals
+		replicate.tables = nil
+		random := newRandom(index)
+		for _, table := range totals.tables {
+			replicate.tables = append(replicate.tables, table.addNoise(totals.noiseDeviation, random))
+		}
+		for _, value := range listValues(replicate.computeTables(0, false)) {
+			replicates[index] = append(replicates[index], *value)
+		}
+	})
+	lows := make([]float64, replicateCount)
+	negatedHighs := make([]float64, replicateCount)
+	for position, value := range listValues(tables)[:len(replicates[0])] {
+		for index, replicate := range replicates {
+			lows[index] = replicate[position].Low
+			negatedHighs[index] = -replicate[position].High
+		}
+		// NaN sorts first, so a statistic that the noise often leaves undefined has no bounds, and then no estimate.
+		slices.Sort(lows)
+		slices.Sort(negatedHighs)
+		value.Low = lows[tailCount]
+		value.High = -negatedHighs[tailCount]
+		if math.IsNaN(value.Low) {
+			value.Estimate = math.NaN()
+		}
+	}
+}
+
+func newRandom(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }
+
+// addNoise returns a copy of table with further noise, which has deviation in a count.
+func (table tableTotals) addNoise(deviation float64, random *rand.Rand) (noisy tableTotals) {
+	for _, original := range table {
+		values := slices.Clone(original.values)
+		for index := range values {
+			values[index] += random.NormFloat64() * deviation * original.bound
+		}
+		noisy = append(noisy, tensor{values: values, bound: original.bound})
+	}
+	return noisy
+}
+
+func listValues(tables []*Table) (values []*Value) {
+	for _, table := range tables {
+		for _, row := range table.Rows {
+			for index := range row.Values {
+				values = append(values, &row.Values[index])
+			}
+		}
+	}
+	return values
+}

@@ -1,0 +1,165 @@
+package answer
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/mat"
+	"gonum.org/v1/gonum/stat"
+
+	"tavora.example/fedledger/internal/query"
+)
+
+// survivalPoint is the state of a Kaplan-Meier curve in one bin. survival and standardError apply from its end.
+type survivalPoint struct {
+	atRisk, eventCount, censoredCount, survival, standardError float64
+}
+
+// addSurvival adds the Kaplan-Meier curve, with Greenwood's standard error. All times in a bin count as its start.
+func (group *group) addSurvival() {
+	events, censorings, missingCount := group.splitPositives()
+	eventCount := sumValues(events)
+	curve := protection(0).computeCurve(events, censorings)
+	median := group.findMedian(curve)
+	if group.isSmall(eventCount) {
+		median = suppressed
+	}
+	group.openTable("survival", nil, "count", "missing", "events", "median")(nil,
+		group.showCount(curve[0].atRisk), group.showCount(missingCount), group.showCount(eventCount), median)
+	addPoint := group.openTable(SurvivalTable, []string{"time"},
+		"at_risk", "events", "censored", "survival", "standard_error")
+	showStep := func(count float64) Value {
+		if group.isSmall(count) {
+			return suppressed
+		}
+		return newValue(max(0, count))
+	}
+	previousSurvival := 1.0
+	eventTotal := 0.0
+	for index, point := range group.computeCurve(events, censorings) {
+		eventTotal += events[index]
+		survival := group.showMean(newValue(curve[index].survival), previousSurvival, curve[index].atRisk).clamp(0, 1)
+		previousSurvival = curve[index].survival
+		if group.isSmall(eventTotal) {
+			survival = suppressed
+		}
+		if !group.isExact || point.eventCount+point.censoredCount > 0 && !group.isSmall(curve[0].atRisk) {
+			addPoint([]string{query.FormatNumber(group.columns[0].GetEdge(index))}, showStep(point.atRisk),
+				showStep(point.eventCount), showStep(point.censoredCount), survival, newValue(point.standardError))
+		}
+	}
+}
+
+// computeCurve knows the running totals of events and censorings only by their bands.
+func (size protection) computeCurve(events, censorings []float64) (curve []survivalPoint) {
+	advance := func(total *float64, increment float64) float64 {
+		previous := size.getBand(*total).Estimate
+		*total += increment
+		return size.getBand(*total).Estimate - previous
+	}
+	var eventTotal, censoredTotal, greenwoodSum float64
+	point := survivalPoint{
+		atRisk: size.getBand(sumValues(events)).Estimate + size.getBand(sumValues(censorings)).Estimate, survival: 1,
+	}
+	for index := range events {
+		point.atRisk -= point.eventCount + point.censoredCount
+		point.eventCount = advance(&eventTotal, events[index])
+		point.censoredCount = advance(&censoredTotal, censorings[index])
+		if point.eventCount != 0 {
+			point.survival *= 1 - divide(point.eventCount, point.atRisk)
+			greenwoodSum += divide(point.eventCount, point.atRisk*(point.atRisk-point.eventCount))
+		}
+		point.standardError = max(0, point.survival) * math.Sqrt(max(0, greenwoodSum))
+		curve = append(curve, point)
+	}
+	return curve
+}
+
+// findMedian returns the first bin in which survival is at most a half, within the error of its products.
+func (group *group) findMedian(curve []survivalPoint) Value {
+	index := slices.IndexFunc(curve, func(point survivalPoint) bool { return point.survival <= 0.5+1e-12 })
+	if index < 0 {
+		return newValue(math.Inf(1))
+	}
+	start := group.columns[0].GetEdge(index)
+	return Value{Estimate: start, Low: start, High: group.columns[0].GetEdge(index + 1)}
+}
+
+// testLogRank compares the groups that have no missing value. The variance of the test includes that of the noise.
+func testLogRank(question string, groups []*group, noiseDeviation float64) *Table {
+	const replicateCount = 400
+	groups = slices.DeleteFunc(slices.Clone(groups), func(group *group) bool {
+		return slices.Contains(group.labels, query.MissingLabel)
+	})
+	scores, covariance := computeLogRankScores(groups)
+	if noiseDeviation > 0 {
+		replicates := mat.NewDense(replicateCount, len(groups), nil)
+		for index := range replicateCount {
+			random := newRandom(index)
+			var noisyGroups []*group
+			for _, original := range groups {
+				noisy := *original
+				noisy.tables = []tableTotals{original.tables[0].addNoise(noiseDeviation, random)}
+				noisyGroups = append(noisyGroups, &noisy)
+			}
+			noisyScores, _ := computeLogRankScores(noisyGroups)
+			replicates.SetRow(index, noisyScores.RawVector().Data)
+		}
+		var noiseCovariance mat.SymDense
+		stat.CovarianceMatrix(&noiseCovariance, replicates, nil)
+		covariance.AddSym(covariance, &noiseCovariance)
+	}
+	// The scores add up to zero, and a group may be empty, so the matrix is singular.
+	var factors mat.SVD
+	var solution mat.VecDense
+	statistic := math.NaN()
+	rank := 0
+	if factors.Factorize(covariance, mat.SVDFull) {
+		rank = factors.Rank(1e-10)
+	}
+	if rank > 0 {
+		factors.SolveVecTo(&solution, scores, rank)
+		statistic = mat.Dot(scores, &solution)
+	}
+	involvesSmallCell := slices.ContainsFunc(groups, func(group *group) bool {
+		events, _, _ := group.splitPositives()
+		return group.isSmall(sumValues(events))
+	})
+	return &Table{
+		Question: question, Name: "log-rank test", Keys: []string{}, Statistics: testStatistics,
+		Rows: []Row{{[]string{}, groups[0].showChiSquare(statistic, rank, involvesSmallCell)}},
+	}
+}
+
+// computeLogRankScores returns each group's observed minus expected events, and their hypergeometric covariance.
+func computeLogRankScores(groups []*group) (*mat.VecDense, *mat.SymDense) {
+	scores := mat.NewVecDense(len(groups), nil)
+	covariance := mat.NewSymDense(len(groups), nil)
+	events := make([][]float64, len(groups))
+	censorings := make([][]float64, len(groups))
+	for index, group := range groups {
+		events[index], censorings[index], _ = group.splitPositives()
+	}
+	atRisk := make([]float64, len(groups))
+	shares := mat.NewVecDense(len(groups), nil)
+	for time := range slices.Backward(events[0]) {
+		eventCount := 0.0
+		for index := range groups {
+			atRisk[index] += events[index][time] + censorings[index][time]
+			shares.SetVec(index, max(0, atRisk[index])) // Noise can make a count negative.
+			eventCount += events[index][time]
+		}
+		total := mat.Sum(shares)
+		if total <= 1 {
+			continue
+		}
+		shares.ScaleVec(1/total, shares)
+		weight := max(0, eventCount) * max(0, total-eventCount) / max(1, total-1)
+		covariance.SymRankOne(covariance, -weight, shares)
+		for index := range groups {
+			scores.SetVec(index, scores.AtVec(index)+events[index][time]-eventCount*shares.AtVec(index))
+			covariance.SetSym(index, index, covariance.At(index, index)+weight*shares.AtVec(index))
+		}
+	}
+	return scores, covariance
+}

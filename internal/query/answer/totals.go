@@ -1,0 +1,109 @@
+package answer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/query"
+)
+
+// tensor holds the totals of one tensor of a query.Table.
+type tensor struct {
+	values []float64
+	// integers has the values of an exact query, which float64 may have rounded.
+	integers []int64
+	// bound is the most that one row adds.
+	bound float64
+}
+
+// tableTotals has the counts of a table, and then the totals of its terms.
+type tableTotals []tensor
+
+type totals struct {
+	definition *query.Definition
+	// tables is in the order of definition.Tables.
+	tables         []tableTotals
+	noiseDeviation float64
+}
+
+func readTotals(definition *query.Definition, file []byte) (*totals, error) {
+	manifest := definition.NewManifest()
+	data, err := manifest.ExtractAveraged(file)
+	if err != nil {
+		return nil, fmt.Errorf("the query's result: %w", err)
+	}
+	var tensors []tensor
+	for _, spec := range manifest.Tensors {
+		next := tensor{bound: spec.Bound}
+		for range spec.CountElements() {
+			element := binary.LittleEndian.Uint64(data)
+			data = data[8:]
+			if spec.DType == safetensors.F64 {
+				next.values = append(next.values, math.Float64frombits(element))
+			} else {
+				next.values = append(next.values, float64(int64(element)))
+				next.integers = append(next.integers, int64(element))
+			}
+		}
+		tensors = append(tensors, next)
+	}
+	result := &totals{definition: definition}
+	for _, table := range definition.Tables {
+		result.tables = append(result.tables, tensors[:1+len(table.Terms)])
+		tensors = tensors[1+len(table.Terms):]
+	}
+	if definition.IsDifferential {
+		result.noiseDeviation = tensors[0].values[0]
+		return result, nil
+	}
+	return result, result.checkConsistency()
+}
+
+// checkConsistency refuses exact totals that no rows can have given.
+func (totals *totals) checkConsistency() error {
+	for index, table := range totals.tables {
+		counts := table[0].values
+		var err error
+		if slices.Min(counts) < 0 || sumValues(counts) != sumValues(totals.tables[0][0].values) {
+			err = errors.New("a count is negative or the tables count different rows, so a workstation sent wrong sums")
+		}
+		for _, term := range table[1:] {
+			if slices.Contains(term.integers, model.OverflowedSum) {
+				err = errors.New("a sum exceeds 64 bits; ask again with fewer decimals")
+			}
+		}
+		if err != nil {
+			question := totals.definition.Questions[totals.definition.Tables[index].Question]
+			return fmt.Errorf("question %q: %w", question.Name, err)
+		}
+	}
+	return nil
+}
+
+func (totals *totals) hasCountBelow(minCellSize int) bool {
+	return slices.ContainsFunc(totals.tables, func(table tableTotals) bool {
+		return slices.ContainsFunc(table[0].values, protection(minCellSize).isSmall)
+	})
+}
+
+// selectGroup returns the part of each tensor that has index among groupCount equal ones.
+func (table tableTotals) selectGroup(index, groupCount int) (part tableTotals) {
+	for _, whole := range table {
+		length := len(whole.values) / groupCount
+		whole.values = whole.values[index*length:][:length]
+		if whole.integers != nil {
+			whole.integers = whole.integers[index*length:][:length]
+		}
+		part = append(part, whole)
+	}
+	return part
+}
+
+func sumValues(values []float64) float64 { return floats.Sum(values) }
