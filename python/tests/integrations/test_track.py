@@ -1,0 +1,104 @@
+"""Follows a running consortium into MLflow and TensorBoard, and reads the values back with their own libraries."""
+
+import json
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+from mlflow import MlflowClient
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+import fedledger
+from fedledger._track_destinations import MlflowRun, TensorBoardRun
+from founded_consortium import found_consortium, start_process
+
+TRAINER = """
+import fedledger
+for task in fedledger.receive_tasks():
+    metrics = {"accuracy": task.round_number / 10, "loss": 1, "f@1/": 1}
+    task.send(task.get_arrays(), sample_count=10, metrics=metrics)
+"""
+
+
+def get_tracking_uri():
+    return f"sqlite:///{Path.cwd()}/mlflow.db"
+
+
+def read_mlflow():
+    client = MlflowClient(get_tracking_uri())
+    (run,) = client.search_runs([client.get_experiment_by_name("fedledger").experiment_id])
+    series = {name: client.get_metric_history(run.info.run_id, name) for name in run.data.metrics}
+    return {name: sorted((point.step, point.value) for point in points) for name, points in series.items()}
+
+
+def read_tensorboard():
+    (directory,) = Path("events").iterdir()
+    events = EventAccumulator(str(directory)).Reload()
+    return {
+        name: sorted((point.step, point.value) for point in events.Scalars(name)) for name in events.Tags()["scalars"]
+    }
+
+
+def run_rounds(directories, last_round):
+    with ExitStack() as stack:
+        command = ["fedledger", "workstation", "run", f"--last-round={last_round}"]
+        agents = [
+            stack.enter_context(
+                start_process(*command, f"--directory={directory}", "--", sys.executable, "-c", TRAINER)
+            )
+            for directory in directories
+        ]
+        assert [agent.wait(120) for agent in agents] == [0] * len(agents)
+
+
+def test_each_value_is_written_once_across_interruptions():
+    fedledger.save_model({"weight": np.zeros(1, np.float32)}, "model")
+    destinations = [f"--mlflow={get_tracking_uri()}", "--tensorboard=events"]
+    with found_consortium(Path("model").absolute(), 4, "metrics=accuracy:0:1,loss:3:0,f@1/:0:2") as directories:
+        root = directories[0].parent
+        source = [f"--key-directory={directories[0]}", f"--genesis={root}/genesis.json"]
+
+        def read_history():
+            return json.loads(subprocess.check_output(["fedledger", "model", "history", "--json", *source]))
+
+        run_rounds(directories, 2)
+        # These are the destinations of a process that was killed after the first value of the first round.
+        history = read_history()
+        run_name = f"ledger-{history['ledger_id'][:12]}"
+        for run in (MlflowRun(get_tracking_uri(), run_name), TensorBoardRun(Path("events", run_name))):
+            run.write_values(1, {"accuracy": history["evaluations"][0]["metrics"]["accuracy"]})
+            run.close()
+        with next(Path("events", run_name).iterdir()).open("ab") as file:
+            file.write(b"\x30\0\0")
+        for destination in destinations:
+            subprocess.run(["fedledger-track", destination, "--once", *source], check=True)
+        assert [len(read()["loss"]) for read in (read_mlflow, read_tensorboard)] == [2, 2]
+
+        with ExitStack() as stack:
+            followers = [stack.enter_context(start_process("fedledger-track", flag, *source)) for flag in destinations]
+            run_rounds(directories, 4)
+            deadline = time.monotonic() + 60
+            while min(len(read()["loss"]) for read in (read_mlflow, read_tensorboard)) < 4:
+                assert time.monotonic() < deadline and [process.poll() for process in followers] == [None, None]
+                time.sleep(0.2)
+        for destination in destinations:
+            assert subprocess.check_output(["fedledger-track", destination, "--once", *source]) == b""
+        evaluations = read_history()["evaluations"]
+
+    accuracies = [row["metrics"]["accuracy"] for row in evaluations]
+    assert accuracies == pytest.approx([0.1, 0.2, 0.3, 0.4], abs=0.01)
+    for series in (read_mlflow(), read_tensorboard()):
+        assert {"accuracy", "loss", "loss coverage", "loss noise", "model round", "f at 1 slash "} <= set(series)
+        assert all([step for step, _ in points] == [1, 2, 3, 4] for points in series.values())
+        assert [value for _, value in series["accuracy"]] == pytest.approx(accuracies, rel=1e-6)
+
+
+def test_failure_of_the_first_read_creates_no_run():
+    command = ["fedledger-track", "--tensorboard=events", "--directory=absent"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "absent" in result.stderr and "Traceback" not in result.stderr
+    assert not Path("events").exists()
