@@ -7,8 +7,10 @@ export CGO_ENABLED := 0
 # The first patch releases without a published vulnerability. GOTOOLCHAIN=local builds with the installed one.
 GO_TOOLCHAINS ?= go1.26.12 go1.27.5
 ifndef GOTOOLCHAIN
-export GOTOOLCHAIN := $(shell tools/select-toolchain.sh $(GO_TOOLCHAINS))
+export GOTOOLCHAIN := $(shell command -v go >/dev/null && tools/select-toolchain.sh $(GO_TOOLCHAINS))
 endif
+# A release archive has its binaries, so that it needs no Go.
+BINARIES := $(if $(wildcard python/RELEASE),bin/fedledger,build)
 
 # Property tests draw the same cases in each run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
@@ -45,7 +47,9 @@ CONCURRENT_GATEWAY_TESTS = $(shell grep -ho '^func Test[A-Za-z0-9]*' internal/co
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
-DIST_NAME = fedledger-$(shell git describe --always --dirty)-$(shell go env GOOS)-$(shell go env GOARCH)
+DIST_DIRECTORY ?= dist
+DIST_COMMIT = $(shell git describe --always --dirty --exclude '*')
+DIST_ROOT = $(DIST_DIRECTORY)/fedledger-$(DIST_COMMIT)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build run-tools simulator demo test test-go witness-tools test-changed test-quick test-mutations test-toolchains test-upgrade
 .PHONY: golden record-ledger lint lint-go vulnerabilities cross race race-virtual-time race-real-time fuzz install dist clean
@@ -63,7 +67,7 @@ simulator: ## Build bin/fedledger-simulate with hashes in place of signatures, f
 run-tools: build ## Also build what tools/agent-run.sh and tools/fault-run.sh need
 	go build -trimpath -o bin/ ./tools/...
 
-demo: build ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validators 4 --workstations 20'
+demo: $(BINARIES) ## Train a model on a local consortium, e.g. DEMO_FLAGS='--validators 4 --workstations 20'
 	bin/fedledger demo $(DEMO_FLAGS)
 
 test:: test-go ## Run the tests
@@ -148,16 +152,20 @@ cross: ## Build and vet for arm64, and build the product for Windows and macOS
 	GOARCH=arm64 go build ./...
 	GOARCH=arm64 go vet ./...
 
-install: build ## Install the binaries in PREFIX/bin (default: ~/.local/bin)
+install: $(BINARIES) ## Install the binaries in PREFIX/bin (default: ~/.local/bin)
 	install -d "$(DESTDIR)$(PREFIX)/bin"
 	install bin/fedledger bin/fedledger-bench "$(DESTDIR)$(PREFIX)/bin"
 
-dist: ## Write an archive of the binaries and the manual to dist/ (set GOOS and GOARCH for another platform)
-	rm -rf dist/$(DIST_NAME)
-	go build -trimpath -o dist/$(DIST_NAME)/bin/ ./cmd/...
-	git archive HEAD $(wildcard README.md SECURITY.md CHANGELOG.md docs deploy examples scenarios) | tar -x -C dist/$(DIST_NAME)
-	tar -czf dist/$(DIST_NAME).tar.gz -C dist $(DIST_NAME)
-	rm -rf dist/$(DIST_NAME)
+# The manual links to the source and runs its commands, so the archive has every tracked file.
+dist: .tools/python-test/installed ## Write a release archive and a wheel with the binary to dist/ (set GOOS and GOARCH for another platform)
+	rm -rf $(DIST_ROOT)
+	go build -trimpath -o $(DIST_ROOT)/bin/ $(if $(filter linux,$(shell go env GOOS)),./cmd/...,./cmd/fedledger)
+	git ls-files | tar -c -T - | tar -x -C $(DIST_ROOT)
+	echo $(DIST_COMMIT) $$(go env GOOS GOARCH) > $(DIST_ROOT)/python/RELEASE
+	PYTHONDONTWRITEBYTECODE=1 $(TEST_ENVIRONMENT)/bin/pip wheel --quiet --no-deps --wheel-dir $(DIST_ROOT)/dist $(DIST_ROOT)/python
+	cp $(DIST_ROOT)/dist/*.whl $(DIST_DIRECTORY)
+	tar -czf $(DIST_ROOT).tar.gz -C $(DIST_DIRECTORY) $(notdir $(DIST_ROOT))
+	rm -rf $(DIST_ROOT)
 
 clean:: ## Remove the build output and the installed tools
 	rm -rf bin dist .tools

@@ -80,6 +80,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [NVFlare scripts and experiment trackers](nvflare-and-trackers.md) | |
 | [The agent with a large model](large-model-agent.md) | |
 | [The workstation agent and its trainers](workstation-agent.md) | One message for both Flower APIs, by [library-assumptions.md](library-assumptions.md); tasks for a late trainer, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
@@ -112,6 +113,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [The release archive, Kubernetes and age plugins](release-and-deployment.md) | |
 | [CBOR frames on upgraded HTTP, not Protocol Buffers over gRPC](transport-encoding.md) | |
 | [Links between validators: acknowledge, and dial before closing](peer-links.md) | The delay of heartbeats, by [round-cpu.md](round-cpu.md) |
 | [Pacing and rate control](pacing.md) | |

@@ -3,10 +3,15 @@
 PYTHON ?= python3
 TEST_ENVIRONMENT := .tools/python-test
 EXAMPLE_ENVIRONMENT := .tools/python-examples
+# The tests of test-examples have real round deadlines, so its two suites overlap only on many cores.
+EXAMPLE_JOBS ?= $(shell test "$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)" -ge 16 && echo 2 || echo 1)
+OAUTH2_PROXY_VERSION := v7.15.6
+OAUTH2_PROXY := .tools/oauth2-proxy-$(OAUTH2_PROXY_VERSION)/oauth2-proxy
 HAS_PYTHON := $(shell $(PYTHON) -c 'import ensurepip, sys; print("yes" * (sys.version_info >= (3, 11)))' 2>/dev/null)
 WITH_BINARIES := PATH="$(CURDIR)/bin:$$PATH" FLWR_TELEMETRY_ENABLED=0
 
-.PHONY: test-python lint-python test-examples test-flower-versions test-pretrained test-wine
+.PHONY: test-python lint-python test-deployment test-examples test-frameworks test-integrations
+.PHONY: test-flower-versions test-pretrained test-wine
 .PHONY: wheel measure-training measure-study compare-flower compare-accuracy
 
 test:: test-python
@@ -29,9 +34,18 @@ test-python lint-python:
 	@echo "Skipped the Python $(if $(filter test-%,$@),tests,linters): $(PYTHON) is not Python 3.11 or later with the venv module."
 endif
 
-test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch and Flower (installs 6 GB)
-	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q python/tests/frameworks
+test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch and Flower, and test NVFlare and the trackers (installs 6 GB)
+	$(MAKE) --keep-going --jobs=$(EXAMPLE_JOBS) test-frameworks test-integrations
 	$(call check-types,$(EXAMPLE_ENVIRONMENT))
+
+test-frameworks test-integrations: test-%:
+	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/pytest -q python/tests/$*
+
+test-deployment: build $(OAUTH2_PROXY) .tools/python-deployment/installed ## Test the release archive and the recipes in deploy/
+	PATH="$(CURDIR)/bin:$(CURDIR)/$(dir $(OAUTH2_PROXY)):$$PATH" .tools/python-deployment/bin/pytest -q python/tests/deployment
+
+$(OAUTH2_PROXY):
+	$(WITHOUT_SIMD) GOBIN="$(CURDIR)/$(@D)" go install github.com/oauth2-proxy/oauth2-proxy/v7@$(OAUTH2_PROXY_VERSION)
 
 test-flower-versions: build .tools/python-flower-oldest/installed .tools/python-flower-newest/installed ## Test the adapter at both ends of Flower's version range
 	$(WITH_BINARIES) .tools/python-flower-oldest/bin/pytest -q python/tests/flower python/tests/test_model.py
@@ -48,8 +62,6 @@ test-wine: build $(TEST_ENVIRONMENT)/installed ## Run the Windows agent and audi
 
 wheel: $(TEST_ENVIRONMENT)/installed ## Write the Python package's wheel to dist/
 	$(TEST_ENVIRONMENT)/bin/pip wheel --quiet --no-deps --wheel-dir dist ./python
-
-dist: wheel
 
 measure-training: build $(TEST_ENVIRONMENT)/installed ## Measure the local time and the agent's memory for large models
 	$(WITH_BINARIES) $(TEST_ENVIRONMENT)/bin/python python/tools/measure_training.py $(MEASURE_FLAGS)

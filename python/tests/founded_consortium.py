@@ -1,11 +1,12 @@
 """Four running validators, founded with the documented commands, for tests that start the agents themselves."""
 
-import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+
+from http_servers import reserve_address
 
 HOSPITALS = ["h0", "h1", "h2", "h3"]
 
@@ -20,7 +21,9 @@ def start_process(*command: str) -> Iterator["subprocess.Popen[bytes]"]:
 
 
 @contextmanager
-def found_consortium(model_path: Path, workstation_count: int, *settings: str) -> Iterator[list[Path]]:
+def found_consortium(
+    model_path: Path, workstation_count: int, *settings: str, dashboard_address: str = ""
+) -> Iterator[list[Path]]:
     """Yield the directory of each workstation. Their parent holds genesis.json and the key directory `auditor`."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -35,15 +38,12 @@ def found_consortium(model_path: Path, workstation_count: int, *settings: str) -
             with (directory / f"{hospital}.csv").open("a") as file:
                 file.write(run_command(f"workstation init --directory w{index} --name w{index} {flags}"))
         for hospital in HOSPITALS:
-            # A bound socket that does not listen reserves the port, and lets the validator bind it too.
-            reservation = stack.enter_context(socket.socket())
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("127.0.0.1", 0))
-            address = f"127.0.0.1:{reservation.getsockname()[1]}"
+            address = stack.enter_context(reserve_address())
             flags = f"--address {address} --listen-address {address} --workstations {hospital}.csv"
             run_command(f"hospital init --directory {hospital} --name {hospital} {flags}")
             config_path = directory / hospital / "config.toml"
-            config_path.write_text(config_path.read_text().replace("127.0.0.1:7480", ""))
+            own_dashboard_address = dashboard_address if hospital == HOSPITALS[0] else ""
+            config_path.write_text(config_path.read_text().replace("127.0.0.1:7480", own_dashboard_address))
         flags = " ".join(f"--set {setting}" for setting in ("round_period=0s", *settings))
         flags += f" --auditor payer={run_command('auditor init --directory auditor')}"
         requests = " ".join(f"{hospital}/request.json" for hospital in HOSPITALS)
