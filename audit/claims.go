@@ -17,7 +17,7 @@ type Claim struct {
 
 // listClaims returns the claim of each current hospital, by name.
 func (state *ledgerState) listClaims() map[string]Claim {
-	members := membership.Membership{Study: membership.Study{Settings: state.genesisSettings}}
+	members := membership.Membership{Study: membership.Study{Settings: state.founding.Settings}}
 	for name, record := range state.Hospitals {
 		if !record.IsRemoved {
 			hospital := membership.Hospital{Name: name, SampleQuota: record.SampleQuota}

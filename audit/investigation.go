@@ -40,9 +40,10 @@ type item struct {
 // recordTrigger derives from result the trigger of the investigation that must follow it, if any.
 func (state *ledgerState) recordTrigger(result *auditlog.RoundResult) error {
 	state.Result = result
+	isAfterFailure := state.getFailureFlag(state.RoundStudy)
 	// No hospital is at fault for the failure of a round that an upgrade interrupts, so no investigation follows it.
 	if result.Outcome == auditlog.OutcomeFailed && state.RoundProtocol == state.Protocol {
-		state.IsAfterFailure = true
+		*isAfterFailure = true
 	}
 	switch {
 	case result.NormBudget == 0: // The round is not published, or is of format version 1.
@@ -56,12 +57,12 @@ func (state *ledgerState) recordTrigger(result *auditlog.RoundResult) error {
 		state.DueTrigger = auditlog.TriggerSkipped
 	case result.AggregateNorm > result.NormBudget:
 		state.DueTrigger = auditlog.TriggerOverBudget
-	case state.IsAfterFailure:
+	case *isAfterFailure:
 		state.DueTrigger = auditlog.TriggerAfterFailure
 	case result.IsInvestigated:
 		state.DueTrigger = auditlog.TriggerSampled
 	}
-	state.IsAfterFailure = false
+	*isAfterFailure = false
 	if !result.IsModelApplied && result.AggregateNorm <= result.NormBudget {
 		return fmt.Errorf("round %d is skipped with aggregate_norm %d, expected more than norm_budget %d",
 			result.Round, result.AggregateNorm, result.NormBudget)

@@ -30,7 +30,7 @@ func (state *ledgerState) applyLayerFinding(opened *investigation, entry entry) 
 		state.RoundHospitals[body.Hospital] = hospital
 	case *auditlog.InvestigationEnd:
 		delete(state.investigations, entry.Round)
-		state.IsAfterFailure = body.Outcome != auditlog.OutcomeCompleted
+		*state.getFailureFlag(state.PreviousRoundStudy) = body.Outcome != auditlog.OutcomeCompleted
 	default:
 		return fmt.Errorf("unexpected %q entry in the investigation of round %d", entry.Type, entry.Round)
 	}

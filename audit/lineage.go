@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -22,7 +23,7 @@ const (
 	StepInitial = "initial"
 	// StepRestored makes an earlier model of the lineage the current one again, by a rollback or as a proposed model.
 	StepRestored = "restored"
-	// StepTrained is a series of applied rounds with the same configuration and privacy policy.
+	// StepTrained is a series of applied rounds with the same terms, configuration and privacy policy.
 	StepTrained = "trained"
 )
 
@@ -36,24 +37,30 @@ type Lineage struct {
 
 // LineageStep is one part of a Lineage.
 type LineageStep struct {
-	Kind string `json:"kind"`
+	Kind  string `json:"kind"`
+	Study string `json:"study"`
 	// Rounds holds the applied rounds or, for the other kinds, the round at whose end the step took effect.
 	Rounds []uint64 `json:"rounds"`
 	// ModelDigest is that of the model after the step.
 	ModelDigest string `json:"model_digest"`
-	// The remaining fields need StepTrained.
+	// The remaining fields need StepTrained. TrainerDigest is that of the terms, which the study "default" lacks.
+	TermsDigest   string            `json:"terms_digest,omitempty"`
+	TrainerDigest string            `json:"trainer_digest,omitempty"`
 	Configuration map[string]string `json:"configuration,omitempty"`
 	// Privacy is the policy. It is empty before protocol 5.
 	Privacy string `json:"privacy,omitempty"`
-	// Budget is the cost of all releases up to the step's last round, discarded ones included.
+	// Budget is the cost of all the study's releases up to the step's last round, discarded ones included.
 	Budget *PrivacyReport `json:"privacy_budget,omitempty"`
 	// Contributors is sorted by hospital.
 	Contributors []Contributor `json:"contributors,omitempty"`
 }
 
-// Contributor sums the contributions of one hospital.
+// Contributor sums the contributions of one hospital with the same code and data.
 type Contributor struct {
-	Hospital          string `json:"hospital"`
+	Hospital string `json:"hospital"`
+	// TrainerDigest and DataVersion are empty unless the workstations have signed them. Nobody else can check them.
+	TrainerDigest     string `json:"trainer_digest,omitempty"`
+	DataVersion       string `json:"data_version,omitempty"`
 	ContributionCount uint64 `json:"contributions"`
 	SampleCount       uint64 `json:"samples"`
 }
@@ -71,9 +78,10 @@ func TraceLineage(ctx context.Context, genesis *Genesis, directory string, model
 		return nil, err
 	}
 	graph := &modelGraph{
+		current:    map[membership.StudyID]*modelNode{},
 		firstNodes: map[wire.Digest]*modelNode{}, nodes: map[modelKey]*modelNode{}, pending: contributorSums{},
 	}
-	graph.addReplacement(0, modelReplacement{Model: modelKey{Digest: genesis.parsed.Model}})
+	graph.addReplacement(0, membership.FoundingStudyName, modelReplacement{Model: modelKey{Digest: genesis.parsed.Model}})
 	lineage := &Lineage{}
 	err = replayDirectory(ctx, genesis, directory, graph.visitEntry, func(replay *replay) error {
 		digest := wire.HashBytes(canonical)
@@ -99,6 +107,7 @@ type modelNode struct {
 
 // modelKey identifies the target of a rollback.
 type modelKey struct {
+	Study  membership.StudyID
 	Round  uint64
 	Digest wire.Digest
 }
@@ -111,7 +120,7 @@ type modelReplacement struct {
 
 // modelGraph holds each model of a log with its predecessor.
 type modelGraph struct {
-	current    *modelNode
+	current    map[membership.StudyID]*modelNode
 	nodes      map[modelKey]*modelNode
 	firstNodes map[wire.Digest]*modelNode
 	// pending holds the contributions to the round in progress.
@@ -122,42 +131,54 @@ func (graph *modelGraph) visitEntry(replay *replay, entry entry, _ []byte) {
 	state := replay.state
 	switch body := entry.body.(type) {
 	case *auditlog.Contribution:
-		graph.pending.addContributor(Contributor{body.Hospital, 1, uint64(body.SampleCount)})
+		graph.pending.addContributor(Contributor{
+			body.Hospital, formatOptionalDigest(body.TrainerDigest), body.DataVersion, 1, uint64(body.SampleCount),
+		})
 	case *auditlog.RoundResult:
 		if body.IsModelApplied {
 			study := state.getRoundStudy()
-			graph.addNode(graph.current, body.Round, body.ModelDigest, LineageStep{
-				Kind: StepTrained, Configuration: study.Configuration, Privacy: string(study.Settings.Privacy),
-				Budget: study.newPrivacyReport(), Contributors: graph.pending.listSorted(),
+			graph.addNode(graph.current[body.Study], modelKey{body.Study, body.Round, body.ModelDigest}, LineageStep{
+				Kind: StepTrained, Study: study.getName(), TermsDigest: formatOptionalDigest(study.TermsDigest),
+				TrainerDigest: formatOptionalDigest(study.Terms.Trainer), Configuration: study.getRoundConfiguration(),
+				Privacy: string(study.Settings.Privacy), Budget: study.newPrivacyReport(),
+				Contributors: graph.pending.listSorted(),
 			})
 		}
 		clear(graph.pending)
 	}
 	if state.Replacement != (modelReplacement{}) {
-		graph.addReplacement(entry.Round, state.Replacement)
+		graph.addReplacement(entry.Round, state.Studies[state.Replacement.Model.Study].getName(), state.Replacement)
 	}
 }
 
 // addReplacement continues the lineage of the new model, if the log has one.
-func (graph *modelGraph) addReplacement(round uint64, replacement modelReplacement) {
+func (graph *modelGraph) addReplacement(round uint64, study string, replacement modelReplacement) {
 	parent := graph.firstNodes[replacement.Model.Digest]
 	// A round can change the optimizer's state without the model, so the round of a rollback's target matters.
 	if replacement.IsRollback {
 		parent = cmp.Or(graph.nodes[replacement.Model], parent)
 	}
-	step := LineageStep{Kind: StepInitial}
+	step := LineageStep{Kind: StepInitial, Study: study}
 	if parent != nil {
 		step.Kind = StepRestored
 	}
-	graph.addNode(parent, round, replacement.Model.Digest, step)
+	graph.addNode(parent, modelKey{replacement.Model.Study, round, replacement.Model.Digest}, step)
 }
 
-func (graph *modelGraph) addNode(parent *modelNode, round uint64, digest wire.Digest, step LineageStep) {
-	step.Rounds = []uint64{round}
-	step.ModelDigest = digest.String()
-	graph.current = &modelNode{step, parent}
-	graph.nodes[modelKey{round, digest}] = graph.current
-	graph.firstNodes[digest] = cmp.Or(graph.firstNodes[digest], graph.current)
+func (graph *modelGraph) addNode(parent *modelNode, key modelKey, step LineageStep) {
+	step.Rounds = []uint64{key.Round}
+	step.ModelDigest = key.Digest.String()
+	node := &modelNode{step, parent}
+	graph.current[key.Study] = node
+	graph.nodes[key] = node
+	graph.firstNodes[key.Digest] = cmp.Or(graph.firstNodes[key.Digest], node)
+}
+
+func formatOptionalDigest(digest wire.Digest) string {
+	if digest == (wire.Digest{}) {
+		return ""
+	}
+	return digest.String()
 }
 
 // listSteps merges the consecutive rounds that differ only in their contributors.
@@ -166,7 +187,8 @@ func (node *modelNode) listSteps() (steps []LineageStep) {
 	for ; node != nil; node = node.parent {
 		last := len(steps) - 1
 		if last >= 0 && node.Kind == StepTrained && steps[last].Kind == StepTrained &&
-			node.Privacy == steps[last].Privacy && maps.Equal(node.Configuration, steps[last].Configuration) {
+			node.Privacy == steps[last].Privacy && node.TermsDigest == steps[last].TermsDigest &&
+			maps.Equal(node.Configuration, steps[last].Configuration) {
 			steps[last].Rounds = append(steps[last].Rounds, node.Rounds...)
 		} else {
 			steps = append(steps, node.LineageStep)
@@ -198,6 +220,7 @@ func (sums contributorSums) addContributor(added Contributor) {
 
 func (sums contributorSums) listSorted() []Contributor {
 	return slices.SortedStableFunc(maps.Values(sums), func(left, right Contributor) int {
-		return cmp.Compare(left.Hospital, right.Hospital)
+		return cmp.Or(cmp.Compare(left.Hospital, right.Hospital), cmp.Compare(left.TrainerDigest, right.TrainerDigest),
+			cmp.Compare(left.DataVersion, right.DataVersion))
 	})
 }

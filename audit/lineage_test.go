@@ -43,9 +43,9 @@ func TestLineageFollowsRollbacksAndConfigurations(t *testing.T) {
 	lineage, err := TraceLineage(t.Context(), log.genesis, directory, files[5])
 	requireSuccess(t, err)
 	expected := []LineageStep{
-		{Kind: StepInitial, Rounds: []uint64{0}, ModelDigest: digests[0].String()},
+		{Kind: StepInitial, Study: "default", Rounds: []uint64{0}, ModelDigest: digests[0].String()},
 		{
-			Kind: StepTrained, Rounds: []uint64{1, 3}, ModelDigest: digests[2].String(), Privacy: "exact",
+			Kind: StepTrained, Study: "default", Rounds: []uint64{1, 3}, ModelDigest: digests[2].String(), Privacy: "exact",
 			Configuration: map[string]string{"rate": "1"},
 			Contributors: []Contributor{
 				{Hospital: "hospital-0", ContributionCount: 3, SampleCount: 300},
@@ -53,9 +53,9 @@ func TestLineageFollowsRollbacksAndConfigurations(t *testing.T) {
 				{Hospital: "hospital-2", ContributionCount: 1, SampleCount: 100},
 			},
 		},
-		{Kind: StepRestored, Rounds: []uint64{5}, ModelDigest: digests[2].String()},
+		{Kind: StepRestored, Study: "default", Rounds: []uint64{5}, ModelDigest: digests[2].String()},
 		{
-			Kind: StepTrained, Rounds: []uint64{6}, ModelDigest: digests[5].String(), Privacy: "exact",
+			Kind: StepTrained, Study: "default", Rounds: []uint64{6}, ModelDigest: digests[5].String(), Privacy: "exact",
 			Configuration: map[string]string{"rate": "2"},
 			Contributors:  []Contributor{{Hospital: "hospital-1", ContributionCount: 1, SampleCount: 100}},
 		},

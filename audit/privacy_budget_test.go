@@ -39,7 +39,17 @@ func writeBudgetLog(rounds []budgetRound) *testLog {
 	for _, round := range rounds {
 		budget := openRound(round.opened, round.roundLimit)
 		budget.SpentRho = round.ended * roundRho
+		log.appendEntry(auditlog.Roster{
+			Header: log.newHeader(auditlog.TypeRoster), WorkstationCount: 3, NoiseCoverage: 2 * differential.One,
+		})
+		for index := range 3 {
+			name := getWorkstationName(index)
+			contribution := log.newContribution(name, getHospitalName(index), deriveKey(name))
+			contribution.HospitalRosterCount = 1
+			log.appendEntry(contribution)
+		}
 		log.appendEntry(auditlog.RoundResult{
+			ContributionCount: 3, SampleCount: 3 * testSampleCount,
 			Header: log.newHeader(auditlog.TypeRoundResult), Outcome: round.outcome, Budget: budget,
 		})
 	}

@@ -38,18 +38,22 @@ func (state *ledgerState) closeProposal(decision *auditlog.Decision) error {
 	return nil
 }
 
-func (state *ledgerState) checkQuorum(decision *auditlog.Decision) error {
-	var validatorCount, approvalCount int
+func (state *ledgerState) listRoundValidators() (names []string) {
 	for name, hospital := range state.RoundHospitals {
 		if !hospital.IsRemoved && !hospital.IsMember {
-			validatorCount++
-			if slices.Contains(decision.Approvers, name) {
-				approvalCount++
-			}
+			names = append(names, name)
 		}
 	}
-	if quorum := identity.GetQuorum(validatorCount); decision.Outcome == auditlog.OutcomeApplied &&
-		approvalCount < quorum {
+	return names
+}
+
+func (state *ledgerState) checkQuorum(decision *auditlog.Decision) error {
+	validators := state.listRoundValidators()
+	quorum := identity.GetQuorum(len(validators))
+	approvalCount := len(slices.DeleteFunc(validators, func(name string) bool {
+		return !slices.Contains(decision.Approvers, name)
+	}))
+	if decision.Outcome == auditlog.OutcomeApplied && approvalCount < quorum {
 		return fmt.Errorf("proposal %d is applied with the approval of %d hospitals, expected at least %d",
 			decision.Proposal, approvalCount, quorum)
 	}
@@ -58,13 +62,28 @@ func (state *ledgerState) checkQuorum(decision *auditlog.Decision) error {
 
 // applyChange leaves the records of hospitals and workstations to their own entries.
 func (state *ledgerState) applyChange(change *governance.Change) error {
-	study := state.Studies[0]
+	study := state.Studies[change.Study]
+	if study == nil {
+		return fmt.Errorf("study %d does not exist", change.Study)
+	}
 	switch change.Kind {
 	case governance.AddHospital, governance.AddMember:
 		delete(study.Acceptances, change.Name) // A new hospital accepts the policy under which it joins.
+	case governance.CreateStudy:
+		return state.createStudy(change)
+	case governance.SetTerms:
+		return study.setPlan(change.Plan)
+	case governance.EndStudy:
+		study.IsEnded = true
+	case governance.PauseTraining, governance.ResumeTraining:
+		study.IsPaused = change.Kind == governance.PauseTraining
+		study.IsPausedByLead = study.IsPausedByLead && study.IsPaused
 	case governance.SetModel, governance.RollBack:
 		study.Model = change.Model
-		state.Replacement = modelReplacement{modelKey{change.Round, change.Model}, change.Kind == governance.RollBack}
+		study.Approved.Manifest = change.ManifestDigest
+		state.Replacement = modelReplacement{
+			modelKey{change.Study, change.Round, change.Model}, change.Kind == governance.RollBack,
+		}
 	case governance.SetConfiguration:
 		study.configure(change.Settings)
 	case governance.SetSettings:
@@ -88,7 +107,11 @@ func (study *studyState) configure(values map[string]string) {
 // changeSettings keeps what each hospital had accepted, because no vote accepts a policy for a hospital.
 func (state *ledgerState) changeSettings(study *studyState, values map[string]string) error {
 	previous := study.Settings.GetPolicy()
-	if err := study.Settings.Update(values); err != nil || study.Settings.GetPolicy() == previous {
+	err := study.Settings.Update(values)
+	if _, isSet := (&governance.Change{Settings: values}).GetPolicy(); isSet {
+		study.Approved.Policy = study.Settings.GetPolicy()
+	}
+	if err != nil || study.Settings.GetPolicy() == previous || study.Approved.Study != 0 {
 		return err
 	}
 	carried := membership.Acceptances{}

@@ -138,7 +138,7 @@ func TestCacheHidesNoFault(t *testing.T) {
 func TestCachedStateIsCompleteOrRefused(t *testing.T) {
 	useEmptyCache(t)
 	for field := range reflect.TypeFor[ledgerState]().Fields() {
-		if !field.IsExported() && field.Name != "genesisSettings" && field.Name != "investigations" {
+		if !field.IsExported() && field.Name != "founding" && field.Name != "investigations" {
 			t.Fatalf("ledgerState.%s is unexported, so the cache omits it", field.Name)
 		}
 	}

@@ -55,15 +55,17 @@ type ledgerState struct {
 	Adjustments              adjustments
 	Credits                  roundCredits
 	// Studies also holds those that have ended, by ID.
-	Studies map[uint32]*studyState
+	Studies map[membership.StudyID]*studyState
+	// RoundStudy is the study of the current round, and PreviousRoundStudy that of the round before.
+	RoundStudy, PreviousRoundStudy membership.StudyID
 	// Proposals holds the change of each open proposal as JSON, by ID.
 	Proposals map[uint64][]byte
 	// Replacement is zero unless the latest entry has replaced a model.
 	Replacement modelReplacement
 	// HospitalSampleCounts splits SampleCount by hospital.
 	HospitalSampleCounts map[string]uint64
-	// genesisSettings give the default sample quota until the log states each quota.
-	genesisSettings membership.Settings
+	// founding gives the default sample quota and each founder's key, until the log states them.
+	founding *membership.Membership
 	// RosterDigest and Result are the latest. DueTrigger is set from a result until its investigation entry.
 	RosterDigest   wire.Digest
 	Result         *auditlog.RoundResult
@@ -79,14 +81,12 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 	state := &ledgerState{
 		Domain: genesis.parsed.GetCommittee().GetDomain(0), Stage: stageStart, Protocol: genesis.parsed.Version,
 		Hospitals: map[string]auditlog.Hospital{}, Workstations: map[string]*enrollment{},
-		genesisSettings: genesis.parsed.Membership.Settings, investigations: map[uint64]*investigation{},
+		founding: &genesis.parsed.Membership, investigations: map[uint64]*investigation{},
 	}
-	founding := &genesis.parsed.Membership
 	state.Proposals = map[uint64][]byte{}
-	state.Studies = map[uint32]*studyState{0: {
-		Settings: founding.Settings, Configuration: founding.Configuration, Model: genesis.parsed.Model,
-		FrozenWeights: map[wire.Digest]map[string]uint32{},
-	}}
+	state.Studies = map[membership.StudyID]*studyState{
+		0: newStudyState(state.founding.Settings, state.founding.Configuration, genesis.parsed.Model),
+	}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.Hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
@@ -108,9 +108,12 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	if entry.body == nil && state.Stage != stageStart {
 		return nil
 	}
-	// A proposal has no effect before its decision, and may also lie within an investigation.
-	if proposal, isProposal := entry.body.(*auditlog.Proposal); isProposal && state.Stage != stageStart {
-		return state.openProposal(proposal)
+	// These two may lie anywhere in a round, also within an investigation.
+	switch body := entry.body.(type) {
+	case *auditlog.Proposal:
+		return state.openProposal(body)
+	case *auditlog.Consent:
+		return state.recordConsent(body)
 	}
 	if auditlog.IsOfEarlierRound(entry.Type) {
 		return state.applyFinding(entry)
@@ -132,6 +135,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		state.Stage, state.RosterCount = stageSubmit, body.WorkstationCount
 		state.RosterDigest = body.RosterDigest
 		state.Adjustments = adjustments{WeightCap: body.WeightCap}
+		state.Credits.NoiseCoverage = body.NoiseCoverage
 	case *auditlog.Contribution:
 		return state.creditContribution(body)
 	case *auditlog.RoundResult:
@@ -142,6 +146,12 @@ func (state *ledgerState) applyEntry(entry entry) error {
 		return state.recordSketch(body)
 	case *auditlog.Decision:
 		return state.closeProposal(body)
+	case *auditlog.LeadChange:
+		return state.applyLeadChange(body)
+	case *auditlog.Study:
+		return state.recordTerms(body)
+	case *auditlog.Task:
+		return state.recordTask(body)
 	case *auditlog.Acceptance:
 		study := state.Studies[0]
 		study.Acceptances = study.Acceptances.Insert(body.Hospital, body.Acceptance)
@@ -169,7 +179,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 		return fmt.Errorf("round %d has update_bits=%d with %d mask layers, expected none, or %d with one",
 			opening.Round, opening.UpdateBits, opening.MaskLayerCount, membership.PackedUpdateBits)
 	}
-	if err := cmp.Or(state.checkInvestigations(), state.getRoundStudy().checkBudget(opening.Round, opening.Budget, "opens")); err != nil {
+	if err := state.checkInvestigations(); err != nil {
 		return err
 	}
 	state.Domain.Round = opening.Round
@@ -181,8 +191,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 	state.RoundEpoch = opening.Epoch
 	state.RoundProtocol = state.Protocol
 	state.MaskLayerCount = opening.MaskLayerCount
-	state.Credits = newRoundCredits(&state.getRoundStudy().Settings)
-	return state.checkModel(opening.ModelDigest, false)
+	return state.openStudyRound(opening)
 }
 
 // checkPosition enforces the order of a round. Members change only between rounds, so a key is fixed within one.
@@ -287,9 +296,7 @@ func (state *ledgerState) endRound(result *auditlog.RoundResult) error {
 	case result.Time.Before(state.Time) && state.RoundProtocol < firstCorrectingProtocol:
 		return fmt.Errorf("round %d ends at %v, before the previous round at %v", result.Round, result.Time, state.Time)
 	}
-	err := cmp.Or(state.checkAdjustments(result), state.getRoundStudy().chargeRound(result), state.checkRelease(result),
-		state.checkModel(result.ModelDigest, result.IsModelApplied))
-	if err != nil {
+	if err := cmp.Or(state.checkAdjustments(result), state.endStudyRound(result)); err != nil {
 		return err
 	}
 	state.Stage, state.Time = stageEnded, result.Time

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
@@ -61,6 +63,8 @@ type Credit struct {
 
 // Statement is the credit of each hospital that is or was a member, sorted by name.
 type Statement struct {
+	// Study is the name of the only study whose rounds count, or empty.
+	Study string `json:"study,omitempty"`
 	// Period and RoundRange are zero unless they have selected the rounds.
 	Period
 	RoundRange
@@ -82,23 +86,37 @@ type Statement struct {
 // ComputeStatement returns the statement of period. It verifies the entries of directory that this user has not
 // verified before, and checks the others that it reads against the checkpoint.
 func ComputeStatement(ctx context.Context, genesis *Genesis, directory string, period Period) (*Statement, error) {
+	return ComputeStudyStatement(ctx, genesis, directory, "", period)
+}
+
+// ComputeStudyStatement is ComputeStatement for the rounds of the study with that name or, if it is empty, of all.
+func ComputeStudyStatement(
+	ctx context.Context, genesis *Genesis, directory, study string, period Period,
+) (*Statement, error) {
 	period = Period{period.From.UTC(), period.To.UTC()}
 	if !period.To.IsZero() && !period.From.Before(period.To) {
 		return nil, fmt.Errorf("the period is from %s to %s, expected its start before its end",
 			formatTime(period.From), formatTime(period.To))
 	}
-	return computeStatement(ctx, genesis, directory, Statement{Period: period})
+	return computeStatement(ctx, genesis, directory, Statement{Study: study, Period: period})
 }
 
 // ComputeRoundStatement is ComputeStatement for a range of rounds.
 func ComputeRoundStatement(
 	ctx context.Context, genesis *Genesis, directory string, rounds RoundRange,
 ) (*Statement, error) {
+	return ComputeStudyRoundStatement(ctx, genesis, directory, "", rounds)
+}
+
+// ComputeStudyRoundStatement is ComputeStudyStatement for a range of the ledger's rounds.
+func ComputeStudyRoundStatement(
+	ctx context.Context, genesis *Genesis, directory, study string, rounds RoundRange,
+) (*Statement, error) {
 	if rounds.FirstRound == 0 || rounds.FirstRound > rounds.LastRound || rounds.LastRound > math.MaxInt64 {
 		return nil, fmt.Errorf("the rounds are %d to %d, expected 1 <= first <= last < 2^63",
 			rounds.FirstRound, rounds.LastRound)
 	}
-	return computeStatement(ctx, genesis, directory, Statement{RoundRange: rounds})
+	return computeStatement(ctx, genesis, directory, Statement{Study: study, RoundRange: rounds})
 }
 
 func computeStatement(ctx context.Context, genesis *Genesis, directory string, empty Statement) (*Statement, error) {
@@ -107,6 +125,9 @@ func computeStatement(ctx context.Context, genesis *Genesis, directory string, e
 		hasEvidence: map[uint64]bool{}, workstationTotals: map[string]*Totals{},
 	}
 	err := replayDirectory(ctx, genesis, directory, nil, func(replay *replay) error {
+		if _, err := replay.state.findStudy(cmp.Or(empty.Study, membership.FoundingStudyName)); err != nil {
+			return err
+		}
 		start, end := builder.locatePeriod(replay)
 		err := replay.visitEntries(ctx, start, end, builder.visitEntry)
 		if !builder.statement.IsFinal {
@@ -174,7 +195,8 @@ func (builder *statementBuilder) visitEntry(replay *replay, entry entry, _ []byt
 			return // The segment was replaced after its verification, so visitEntries will find a wrong root.
 		}
 		builder.isPeriodOver = body.Round >= builder.closingRound
-		if !builder.isPeriodOver && body.Round >= builder.firstRound {
+		isSelected := builder.statement.Study == "" || builder.statement.Study == replay.state.getRoundStudy().getName()
+		if isSelected && !builder.isPeriodOver && body.Round >= builder.firstRound {
 			builder.creditRound(body.Outcome)
 			builder.recordNormTest(body)
 		}
@@ -226,18 +248,19 @@ func (builder *statementBuilder) completeStatement(replay *replay) {
 func (statement *Statement) WriteCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
 	rangeHeader, rangeCells := statement.formatRange()
+	studyHeader, studyCell := statement.formatStudy()
 	fmt.Fprintln(writer, "hospital,published_contributions,aborted_contributions,published_samples,aborted_samples,"+
 		rangeHeader+",final,checkpoint,failed_contributions,failed_samples,sample_quota,enrolled_samples,"+
 		"skipped_contributions,skipped_samples,unverified_contributions,unverified_samples,"+
-		"guilty_verdicts,overdue_verdicts,unconfirmed_contributions,unconfirmed_samples")
+		"guilty_verdicts,overdue_verdicts,unconfirmed_contributions,unconfirmed_samples"+studyHeader)
 	for _, credit := range statement.Credits {
 		fmt.Fprintf(writer, "%s,%d,%d,%d,%d,%s,%t,%s,%d,%d,%d,%d,", canonical.FormatTextCell(credit.Hospital),
 			credit.PublishedContributions, credit.AbortedContributions, credit.PublishedSamples, credit.AbortedSamples,
 			rangeCells, statement.IsFinal, statement.Checkpoint,
 			credit.FailedContributions, credit.FailedSamples, credit.SampleQuota, credit.EnrolledSamples)
-		fmt.Fprintf(writer, "%d,%d,%d,%d,%d,%d,%d,%d\n", credit.SkippedContributions, credit.SkippedSamples,
+		fmt.Fprintf(writer, "%d,%d,%d,%d,%d,%d,%d,%d%s\n", credit.SkippedContributions, credit.SkippedSamples,
 			credit.UnverifiedContributions, credit.UnverifiedSamples, credit.GuiltyVerdicts, credit.OverdueVerdicts,
-			credit.UnconfirmedContributions, credit.UnconfirmedSamples)
+			credit.UnconfirmedContributions, credit.UnconfirmedSamples, studyCell)
 	}
 	return writer.Flush()
 }
@@ -248,6 +271,14 @@ func (statement *Statement) formatRange() (header, cells string) {
 		return "first_round,last_round", fmt.Sprintf("%d,%d", statement.FirstRound, statement.LastRound)
 	}
 	return "from,to", formatTime(statement.From) + "," + formatTime(statement.To)
+}
+
+// formatStudy returns the last column of a study's statement, with its separator.
+func (statement *Statement) formatStudy() (header, cell string) {
+	if statement.Study == "" {
+		return "", ""
+	}
+	return ",study", "," + canonical.FormatTextCell(statement.Study)
 }
 
 func formatTime(value time.Time) string {

@@ -32,14 +32,15 @@ func (builder *statementBuilder) listWorkstationCredits(state *ledgerState) (cre
 func (statement *Statement) WriteWorkstationCSV(output io.Writer) error {
 	writer := bufio.NewWriter(output)
 	rangeHeader, rangeCells := statement.formatRange()
+	studyHeader, studyCell := statement.formatStudy()
 	fmt.Fprintln(writer, "hospital,workstation,published_contributions,aborted_contributions,failed_contributions,"+
-		"published_samples,aborted_samples,failed_samples,"+rangeHeader+",final,checkpoint")
+		"published_samples,aborted_samples,failed_samples,"+rangeHeader+",final,checkpoint"+studyHeader)
 	for _, credit := range statement.Workstations {
-		fmt.Fprintf(writer, "%s,%s,%d,%d,%d,%d,%d,%d,%s,%t,%s\n",
+		fmt.Fprintf(writer, "%s,%s,%d,%d,%d,%d,%d,%d,%s,%t,%s%s\n",
 			canonical.FormatTextCell(credit.Hospital), canonical.FormatTextCell(credit.Workstation),
 			credit.PublishedContributions, credit.AbortedContributions, credit.FailedContributions,
 			credit.PublishedSamples, credit.AbortedSamples, credit.FailedSamples,
-			rangeCells, statement.IsFinal, statement.Checkpoint)
+			rangeCells, statement.IsFinal, statement.Checkpoint, studyCell)
 	}
 	return writer.Flush()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -148,7 +149,7 @@ func (fixture *syncFixture) requireCopy(t *testing.T, expected *testLog, redunda
 		report.Warning = ""
 	}
 	expectedReport, err := Verify(t.Context(), fixture.genesis, expected.writeDirectory(t))
-	if requireSuccess(t, err); *report != *expectedReport {
+	if requireSuccess(t, err); !reflect.DeepEqual(report, expectedReport) {
 		t.Fatalf("the copy is %+v, expected %+v", *report, *expectedReport)
 	}
 }

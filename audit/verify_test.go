@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +19,8 @@ func TestValidLogWithMembershipChanges(t *testing.T) {
 	log := newGovernedLog(newTestGenesis(8))
 	report, err := Verify(t.Context(), log.genesis, log.writeDirectory(t))
 	requireSuccess(t, err)
-	if expected := (Report{report.Checkpoint, 2, 2, 1, 0, 10, 0, 0, 0, 0, nil, ""}); *report != expected {
+	expected := Report{report.Checkpoint, 2, 2, 1, 0, 10, 0, 0, 0, 0, nil, nil, ""}
+	if !reflect.DeepEqual(*report, expected) {
 		t.Errorf("report is %+v, expected %+v", *report, expected)
 	}
 	if expected := strings.Join(strings.Split(log.signCheckpoint(), "\n")[:3],

@@ -106,6 +106,8 @@ type Roster struct {
 	WeightFloor uint32 `json:"weight_floor,omitempty"`
 	// ScaleLimit is model.Encoding.ScaleLimit, from which the budgets follow. Only a round with two mask layers has it.
 	ScaleLimit uint64 `json:"scale_limit,omitempty"`
+	// NoiseCoverage is differential.Calibration.Coverage, and absent under other policies.
+	NoiseCoverage differential.Decimal `json:"noise_coverage,omitempty"`
 }
 
 // Contribution credits one workstation. Signature is the workstation's own, of protocol.ComputeEntryDigest.
@@ -124,6 +126,8 @@ type Contribution struct {
 	IsClipped bool `json:"is_clipped,omitempty"`
 	// Weight replaces SampleCount in the round's mean. It is 0 if the two are equal, and before protocol 5.
 	Weight uint32 `json:"weight,omitempty"`
+	// HospitalRosterCount counts the workstations that share the noise of Hospital. It needs differential privacy.
+	HospitalRosterCount int `json:"hospital_roster_count,omitempty"`
 	// The workstation has signed the remaining fields too. They are the arguments of protocol.AddProvenance.
 	Study         membership.StudyID `json:"study,omitempty"`
 	TrainerDigest wire.Digest        `json:"trainer_digest,omitzero"`

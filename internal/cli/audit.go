@@ -132,6 +132,12 @@ Exit codes: 0 valid, 3 tampered, 4 incomplete, 6 a witness has cosigned another 
 		if privacy := verified.Privacy; privacy != nil {
 			furtherLines = "\nprivacy: " + describePrivacyReport(privacy)
 		}
+		for _, study := range verified.Studies {
+			furtherLines += fmt.Sprintf("\nstudy %s: %d releases", study.Name, study.ReleaseCount)
+			if study.Privacy != nil {
+				furtherLines += ", " + describePrivacyReport(study.Privacy)
+			}
+		}
 		if verified.Warning != "" {
 			furtherLines += "\nwarning: " + verified.Warning
 		}

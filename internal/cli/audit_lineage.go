@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -38,10 +39,15 @@ budget made the safetensors file MODEL. Rounds that a rollback has discarded cou
 
 func writeLineageStep(table io.Writer, step *audit.LineageStep) {
 	if step.Kind != audit.StepTrained {
-		fmt.Fprintf(table, "\n%s model %.12s, after round %d\n", step.Kind, step.ModelDigest, step.Rounds[0])
+		fmt.Fprintf(table, "\n%s model %.12s of study %s, after round %d\n",
+			step.Kind, step.ModelDigest, step.Study, step.Rounds[0])
 		return
 	}
-	fmt.Fprintf(table, "\ntrained to model %.12s in rounds %s\n", step.ModelDigest, formatRounds(step.Rounds))
+	fmt.Fprintf(table, "\ntrained to model %.12s in study %s, rounds %s\n",
+		step.ModelDigest, step.Study, formatRounds(step.Rounds))
+	if step.TermsDigest != "" {
+		fmt.Fprintf(table, "  terms: %s, with trainer %s\n", step.TermsDigest, cmp.Or(step.TrainerDigest, "-"))
+	}
 	if step.Privacy != "" {
 		fmt.Fprintf(table, "  privacy: %s\n", step.Privacy)
 	}
@@ -51,9 +57,10 @@ func writeLineageStep(table io.Writer, step *audit.LineageStep) {
 	if len(step.Configuration) > 0 {
 		fmt.Fprintf(table, "  configuration: %s\n", formatAssignments(step.Configuration))
 	}
-	fmt.Fprintln(table, "  hospital\tcontributions\tsamples")
+	fmt.Fprintln(table, "  hospital\tcontributions\tsamples\ttrainer\tdata version")
 	for _, contributor := range step.Contributors {
-		fmt.Fprintf(table, "  %s\t%d\t%d\n", contributor.Hospital, contributor.ContributionCount, contributor.SampleCount)
+		fmt.Fprintf(table, "  %s\t%d\t%d\t%.12s\t%q\n", contributor.Hospital, contributor.ContributionCount,
+			contributor.SampleCount, cmp.Or(contributor.TrainerDigest, "-"), contributor.DataVersion)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // periodFlags holds the options that select the period of a statement.
-type periodFlags struct{ from, to, month, timeZone, rounds string }
+type periodFlags struct{ from, to, month, timeZone, rounds, study string }
 
 func (flags *periodFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&flags.from, "from", "", "start of the period, included")
@@ -23,6 +23,7 @@ func (flags *periodFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&flags.timeZone, "time-zone", "UTC",
 		"IANA time zone of --month and of dates, such as Europe/Berlin")
 	command.Flags().StringVar(&flags.rounds, "rounds", "", "one round, or FIRST-LAST with both included, such as 1-144")
+	command.Flags().StringVar(&flags.study, "study", "", "count only the rounds of the study with this `NAME`")
 	for _, name := range []string{"from", "to", "month"} {
 		command.MarkFlagsMutuallyExclusive("rounds", name)
 	}
@@ -31,12 +32,15 @@ func (flags *periodFlags) registerFlags(command *cobra.Command) {
 func (flags *periodFlags) computeStatement(
 	command *cobra.Command, genesis *audit.Genesis, directory string,
 ) (*audit.Statement, error) {
+	if command.Flags().Changed("study") && flags.study == "" {
+		return nil, errors.New("--study is empty, expected a name; omit it for all studies")
+	}
 	if !command.Flags().Changed("rounds") {
 		period, err := flags.parsePeriod()
 		if err != nil {
 			return nil, err
 		}
-		return audit.ComputeStatement(command.Context(), genesis, directory, period)
+		return audit.ComputeStudyStatement(command.Context(), genesis, directory, flags.study, period)
 	}
 	firstText, lastText, isRange := strings.Cut(flags.rounds, "-")
 	if !isRange {
@@ -48,7 +52,7 @@ func (flags *periodFlags) computeStatement(
 		return nil, fmt.Errorf("--rounds is %q, expected a round or FIRST-LAST, such as 1-144", flags.rounds)
 	}
 	rounds := audit.RoundRange{FirstRound: first, LastRound: last}
-	return audit.ComputeRoundStatement(command.Context(), genesis, directory, rounds)
+	return audit.ComputeStudyRoundStatement(command.Context(), genesis, directory, flags.study, rounds)
 }
 
 func (flags *periodFlags) parsePeriod() (audit.Period, error) {

@@ -22,7 +22,7 @@ import (
 
 func newGovernanceCommand() *cobra.Command {
 	return newGroupCommand("governance", "Change the consortium with a quorum of hospitals",
-		newProposeCommand(), newGovernanceShowCommand(), newApproveCommand(), newWithdrawCommand())
+		newProposeCommand(), newGovernanceShowCommand(), newApproveCommand(), newRejectCommand(), newWithdrawCommand())
 }
 
 func parseProposalID(text string) (uint64, error) {
@@ -103,8 +103,10 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 type proposalDescription struct {
 	*governance.Proposal
 	Digest wire.Digest `json:"digest"`
-	// CurrentValues holds those that an open proposal would replace.
-	CurrentValues map[string]string `json:"current_values,omitempty"`
+	// Study is the name of the study that the proposal changes, and absent for study 0.
+	Study string `json:"study,omitzero"`
+	// Wait states the delays that a proposed study suffers and causes.
+	Wait string `json:"wait,omitzero"`
 	// Privacy states the policy under which the ledger trains if an open proposal is applied.
 	Privacy string `json:"privacy,omitzero"`
 	// Budget states the budget and the noise of differential privacy after an open proposal.
@@ -117,6 +119,41 @@ type proposalDescription struct {
 	ManifestDifferences []string `json:"manifest_differences,omitzero"`
 }
 
+// describeProposal takes the overview that Client.GetProposal has returned with proposal.
+func describeProposal(proposal *governance.Proposal, overview *governance.Overview) proposalDescription {
+	change := &proposal.Change
+	description := proposalDescription{Proposal: proposal, Digest: proposal.ComputeDigest()}
+	for _, study := range overview.Studies {
+		if study.ID == change.Study && study.ID != 0 {
+			description.Study = study.Name
+		}
+	}
+	policy, setsPolicy := change.GetPolicy()
+	if setsPolicy {
+		description.Privacy = describePrivacy(policy.Privacy)
+	}
+	if proposal.Round != 0 {
+		return description
+	}
+	if change.Kind == governance.CreateStudy {
+		description.Wait, description.Budget = describeNewStudy(change, overview)
+		return description
+	}
+	description.Privacy = cmp.Or(description.Privacy, describePrivacy(overview.Settings.GetPrivacy()))
+	description.Budget = describeNoise(overview, change)
+	description.Exposure = describeExposure(change, &overview.Settings)
+	if overview.Study == nil {
+		description.Acceptance = describeAcceptance(change, overview.Acceptance.Policy)
+	} else if change.Kind == governance.SetTerms || setsPolicy && policy != overview.Study.Terms.Policy ||
+		change.ReplacesModel() && change.ManifestDigest != overview.Study.Terms.Manifest {
+		description.Acceptance = "this changes the study's terms, so it stops until its hospitals have joined again"
+	}
+	if change.Manifest != nil {
+		description.ManifestDifferences = change.Manifest.ListDifferences(overview.Manifest)
+	}
+	return description
+}
+
 func reportProposal(ctx context.Context, client *operator.Client, id uint64, waitsForDecision bool) (*report, error) {
 	proposal, overview, err := client.GetProposal(ctx, id, waitsForDecision)
 	if err != nil {
@@ -125,36 +162,17 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 	if waitsForDecision && proposal.Outcome != auditlog.OutcomeApplied {
 		err = fmt.Errorf("proposal %d is %s", id, proposal.Outcome)
 	}
-	description := proposalDescription{Proposal: proposal, Digest: proposal.ComputeDigest()}
-	if policy, isSet := proposal.Change.GetPolicy(); isSet {
-		description.Privacy = describePrivacy(policy.Privacy)
-	} else if proposal.Round == 0 {
-		description.Privacy = describePrivacy(overview.Settings.GetPrivacy())
-	}
-	if proposal.Round == 0 {
-		description.CurrentValues = listCurrentValues(&proposal.Change, overview)
-		description.Budget = describeNoise(overview, &proposal.Change)
-		description.Exposure = describeExposure(&proposal.Change, &overview.Settings)
-		description.Acceptance = describeAcceptance(&proposal.Change, overview.Acceptance.Policy)
-	}
-	if manifest := proposal.Change.Manifest; manifest != nil {
-		description.ManifestDifferences = manifest.ListDifferences(overview.Manifest)
-	}
+	description := describeProposal(proposal, overview)
 	return &report{description, func(table io.Writer) {
-		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\nchange\t%v\n",
-			id, description.Digest, formatChange(proposal.Change))
-		if len(description.CurrentValues) > 0 {
-			fmt.Fprintf(table, "replaces\t%s\n", formatAssignments(description.CurrentValues))
-		}
-		if description.Privacy != "" {
-			fmt.Fprintf(table, "privacy\t%s\n", description.Privacy)
-		}
-		if description.Budget != "" {
-			fmt.Fprintf(table, "budget\t%s\n", description.Budget)
-		}
-		for _, warning := range []string{description.Exposure, description.Acceptance} {
-			if warning != "" {
-				fmt.Fprintf(table, "warning\t%s\n", warning)
+		fmt.Fprintf(table, "proposal\t%d\ndigest\t%v\n", id, description.Digest)
+		for _, row := range [][2]string{
+			{"study", description.Study}, {"change", formatChange(proposal.Change)},
+			{"replaces", formatAssignments(proposal.CurrentValues)}, {"proposer's reason", proposal.Rationale},
+			{"privacy", description.Privacy}, {"budget", description.Budget}, {"wait", description.Wait},
+			{"warning", description.Exposure}, {"warning", description.Acceptance},
+		} {
+			if row[1] != "" {
+				fmt.Fprintf(table, "%s\t%s\n", row[0], row[1])
 			}
 		}
 		if proposal.Change.SampleQuota != 0 && proposal.Round == 0 {
@@ -163,12 +181,17 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		fmt.Fprintf(table, "state\t%s\napproved by\t%s\nexpires\t%s\n",
 			describeProposalState(proposal, overview.Quorum),
 			strings.Join(proposal.Approvers, ", "), proposal.GetExpiry().Format(time.RFC3339))
+		if len(proposal.Rejecters) > 0 {
+			fmt.Fprintf(table, "rejected by\t%s\n", strings.Join(proposal.Rejecters, ", "))
+		}
 		if proposal.Reason != "" {
 			fmt.Fprintf(table, "reason\t%s\n", proposal.Reason)
 		}
 		if manifest := proposal.Change.Manifest; manifest != nil {
 			fmt.Fprintln(table)
 			modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model, nil}.writeTable(table)
+		}
+		if proposal.Change.Manifest != nil && proposal.Change.ReplacesModel() {
 			writeManifestDifferences(table, description.ManifestDifferences)
 		}
 	}}, err

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ import (
 type proposalDraft struct {
 	governance.Change
 	client *operator.Client
-	// modelFile is the file of a proposed model.
+	// modelFile is the file of a proposed model, followed by the archive of a proposed trainer.
 	modelFile []byte
 }
 
@@ -60,6 +61,11 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parseChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseChange),
+		newProposeStudyCommand(),
+		newProposeTermsCommand(),
+		newChangeCommand("end-study NAME", "End a study for good; its models stay", governance.EndStudy, parseStudyName),
+		newChangeCommand("delete-study NAME", "Delete the models of an ended study", governance.DeleteStudy,
+			parseStudyName),
 		newAddAuditorCommand(),
 		newChangeCommand("remove-auditor NAME", "Remove an auditor", governance.RemoveAuditor, parseChange),
 	)
@@ -96,22 +102,46 @@ func newAddAuditorCommand() *cobra.Command {
 	return command
 }
 
+// newArgumentCheck requires the arguments that usage names. The last may be repeated if it ends with "...".
+func newArgumentCheck(usage string) cobra.PositionalArgs {
+	if strings.HasSuffix(usage, "...") {
+		return cobra.MinimumNArgs(strings.Count(usage, " "))
+	}
+	return cobra.ExactArgs(strings.Count(usage, " "))
+}
+
+// studyChangeKinds lists the kinds of change that take --study.
+var studyChangeKinds = []governance.Kind{
+	governance.SetSettings, governance.SetConfiguration, governance.SetModel, governance.RollBack,
+	governance.PinModel, governance.UnpinModel, governance.PauseTraining, governance.ResumeTraining,
+}
+
 // newChangeCommand returns the command that proposes a change of kind. usage gives the number of its arguments.
 func newChangeCommand(usage, summary string, kind governance.Kind, parse changeParser) *cobra.Command {
-	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(strings.Count(usage, " "))}
-	if strings.HasSuffix(usage, "...") {
-		command.Args = cobra.MinimumNArgs(1)
+	command := &cobra.Command{Use: usage, Short: summary, Args: newArgumentCheck(usage)}
+	study := new(membership.FoundingStudyName)
+	if slices.Contains(studyChangeKinds, kind) {
+		study = addStudyFlag(command)
 	}
+	reason := addReasonFlag(command)
 	lifetime := command.Flags().Duration("expires-in", 7*24*time.Hour,
 		"the time within which the proposal must be approved and applied")
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, arguments []string,
 	) (*report, error) {
 		draft := &proposalDraft{Change: governance.Change{Kind: kind}, client: client}
+		if err := client.SelectStudy(ctx, *study); err != nil {
+			return nil, err
+		}
 		if err := parse(ctx, draft, arguments); err != nil {
 			return nil, err
 		}
-		motion := &governance.Motion{Change: draft.Change, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli()}
+		if kind != governance.CreateStudy {
+			draft.Study = client.GetStudyID()
+		}
+		motion := &governance.Motion{
+			Change: draft.Change, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli(), Rationale: *reason,
+		}
 		outcome, err := client.SubmitAction(ctx, &governance.Action{Propose: motion}, draft.modelFile)
 		if err != nil {
 			return nil, err

@@ -29,6 +29,20 @@ func newApproveCommand() *cobra.Command {
 	})
 }
 
+func addReasonFlag(command *cobra.Command) *string {
+	return command.Flags().String("reason", "", "one line of `TEXT` for the other hospitals; the log keeps it")
+}
+
+func newRejectCommand() *cobra.Command {
+	command := &cobra.Command{Use: "reject ID", Short: "Record that this hospital opposes a proposal; it blocks nothing"}
+	reason := addReasonFlag(command)
+	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {
+		_, err := client.SubmitAction(ctx,
+			&governance.Action{Reject: &governance.Rejection{Proposal: id, Rationale: *reason}}, nil)
+		return err
+	})
+}
+
 func newWithdrawCommand() *cobra.Command {
 	command := &cobra.Command{Use: "withdraw ID", Short: "Withdraw a proposal of this hospital"}
 	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"tavora.example/fedledger/internal/membership"
 )
@@ -56,4 +57,13 @@ func writeValues(table io.Writer, title string, values map[string]string) {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		fmt.Fprintf(table, "%s\t%s\n", name, values[name])
 	}
+}
+
+// formatAssignments quotes each value, so that one with spaces cannot be read as several assignments.
+func formatAssignments(values map[string]string) string {
+	var words []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		words = append(words, fmt.Sprintf("%s=%q", name, values[name]))
+	}
+	return strings.Join(words, " ")
 }

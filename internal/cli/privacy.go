@@ -32,6 +32,9 @@ func describeNoise(overview *governance.Overview, change *governance.Change) str
 	members := membership.Membership{Hospitals: overview.Hospitals}
 	members.Settings = overview.Settings
 	members.Manifest = *overview.Manifest
+	if overview.Study != nil {
+		members.Terms = overview.Study.Terms
+	}
 	if change != nil && change.Manifest != nil {
 		members.Manifest = *change.Manifest
 	}

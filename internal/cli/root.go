@@ -34,6 +34,7 @@ func NewRootCommand() *cobra.Command {
 		newGovernanceCommand(),
 		newHospitalCommand(),
 		newModelCommand(),
+		newStudyCommand(),
 		newValidatorCommand(),
 		newVersionCommand(),
 		newWorkstationCommand(),

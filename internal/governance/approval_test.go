@@ -28,6 +28,6 @@ func TestApprovalIsBoundToTheProposal(t *testing.T) {
 func TestProposalDigestNeedsNoManifest(t *testing.T) {
 	ledger := newTestLedger(t, 4)
 	id := ledger.proposeChange(NewModelChange(model.NewFlatModel(3)), 0)
-	listed := FindProposal(ledger.executor.GetOverview("", 0).Proposals, id)
+	listed := FindProposal(ledger.executor.GetOverview("", 0, 0).Proposals, id)
 	ledger.requireAccepted(1, *listed.NewApproval())
 }

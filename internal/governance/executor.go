@@ -276,10 +276,11 @@ func (executor *Executor) newHeader(entryType string) auditlog.Header {
 	return auditlog.Header{Type: entryType, Round: executor.round}
 }
 
-// GetOverview returns the overview for hospital, without Epoch, Model and SpentRho, and with the manifest of proposalID
-// only. It shares nothing mutable with executor.
-func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overview {
-	members := executor.current
+// GetOverview returns the overview of study id for hospital, without Epoch, Model, SpentRho and Studies, and with the
+// manifest of proposalID only. It shares nothing mutable with executor.
+func (executor *Executor) GetOverview(hospital string, id membership.StudyID, proposalID uint64) *Overview {
+	members := executor.current.SelectStudy(id)
+	next := executor.next.SelectStudy(id)
 	overview := &Overview{
 		Round:           executor.round,
 		Quorum:          identity.GetQuorum(members.CountValidators()),
@@ -292,14 +293,17 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		Proposals:       slices.Concat(executor.state.Closed, executor.state.Open),
 		ReplacedKeys:    executor.state.ReplacedKeys[hospital],
 
-		Acceptance:        executor.next.Acceptances.Get(hospital, members.Settings.GetPolicy()),
+		Acceptance:        executor.next.Acceptances.Get(hospital, executor.current.Settings.GetPolicy()),
 		RefusingHospitals: members.ListRefusingHospitals(),
-		DefaultCohort:     executor.next.GetDefaultCohort(),
+		DefaultCohort:     next.GetDefaultCohort(),
+		Study:             newStudyDetail(next, hospital),
 	}
+	isMember := false
 	if index := membership.FindHospital(members.Hospitals, hospital); index >= 0 {
+		isMember = members.Hospitals[index].IsMember
 		overview.ActionCount = executor.actionCounts[index]
 		overview.IsActionLimitReached = overview.ActionCount == MaxActionsPerRound ||
-			members.Hospitals[index].IsMember && executor.hasUsedQuota(identity.HospitalIndex(index))
+			isMember && executor.hasUsedQuota(identity.HospitalIndex(index))
 	}
 	for index := range overview.Proposals {
 		proposal := &overview.Proposals[index]
@@ -307,14 +311,15 @@ func (executor *Executor) GetOverview(hospital string, proposalID uint64) *Overv
 		if proposal.Outcome == "" {
 			proposal.CurrentValues = proposal.Change.ListCurrentValues(members)
 		}
-		if proposal.ID != proposalID {
+		// A member gets nothing but the log's entries of a study that it has not joined.
+		if proposal.ID != proposalID || isMember && proposal.Change.IsForOtherStudy() {
 			proposal.Change.Manifest = nil
 		}
 	}
 	selected := FindProposal(executor.state.Open, proposalID)
 	needsManifest := selected != nil && (selected.Change.ReplacesModel() || members.Settings.IsDifferential() ||
 		selected.Change.Settings["privacy"] == string(membership.PrivacyDifferential))
-	if proposalID == 0 || needsManifest {
+	if (proposalID == 0 || needsManifest) && (!isMember || members.HasJoined(hospital)) {
 		overview.Manifest = &members.Manifest
 	}
 	for _, workstation := range executor.next.Workstations {

@@ -123,7 +123,7 @@ func (ledger *testLedger) requireRefused(hospital int, action Action, expected s
 
 // newApproval returns the approval of proposal id, with an arbitrary digest if that does not exist.
 func (ledger *testLedger) newApproval(id uint64) Action {
-	proposal := FindProposal(ledger.executor.GetOverview("", id).Proposals, id)
+	proposal := FindProposal(ledger.executor.GetOverview("", 0, id).Proposals, id)
 	return *cmp.Or(proposal, &Proposal{ID: id}).NewApproval()
 }
 
@@ -158,7 +158,7 @@ func (ledger *testLedger) finishRound() *Transition {
 // requireOutcome takes an empty expected for an open proposal.
 func (ledger *testLedger) requireOutcome(id uint64, expected string) *Proposal {
 	ledger.t.Helper()
-	proposal := FindProposal(ledger.executor.GetOverview("", 0).Proposals, id)
+	proposal := FindProposal(ledger.executor.GetOverview("", 0, 0).Proposals, id)
 	if proposal == nil || proposal.Outcome != expected {
 		ledger.t.Fatalf("proposal %d is %+v, expected outcome %q", id, proposal, expected)
 	}

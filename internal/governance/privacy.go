@@ -67,7 +67,7 @@ func (executor *Executor) acceptPolicy(hospital membership.Hospital, acceptance 
 func (executor *Executor) attachAcceptance(id uint64, hospital string, acceptance *membership.Acceptance) {
 	proposal := FindProposal(executor.state.Open, id)
 	policy, isSet := proposal.Change.GetPolicy()
-	if isSet && !proposal.Change.isForOtherStudy() && acceptance != nil && acceptance.Policy == policy {
+	if isSet && !proposal.Change.IsForOtherStudy() && acceptance != nil && acceptance.Policy == policy {
 		proposal.Acceptances = proposal.Acceptances.Insert(hospital, *acceptance)
 	}
 }

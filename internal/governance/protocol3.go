@@ -22,7 +22,7 @@ func (executor *Executor) applyChange(
 	var err error
 	switch {
 	case executor.isProtocol3:
-	case change.isForOtherStudy():
+	case change.IsForOtherStudy():
 		return executor.applyStudyChange(members, change)
 	case change.hasRequest():
 		err = change.verifyRequest()

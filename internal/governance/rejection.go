@@ -62,7 +62,7 @@ func (change *Change) ListCurrentValues(members *membership.Membership) map[stri
 	case study == nil || change.Kind == CreateStudy:
 		return nil
 	case change.Kind == SetTerms && study.Terms != nil:
-		return map[string]string{"terms": describePlan(&study.Terms.Plan)}
+		return map[string]string{"terms": DescribePlan(&study.Terms.Plan)}
 	}
 	current := study.Settings.ListValues()
 	if change.Kind == SetConfiguration {

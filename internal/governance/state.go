@@ -87,7 +87,7 @@ func FindProposal(proposals []Proposal, id uint64) *Proposal {
 	return nil
 }
 
-// Overview is what a validator tells its operator about the consortium.
+// Overview is what a validator tells its operator about the consortium and one study.
 type Overview struct {
 	Round     uint64                `json:"round"`
 	Epoch     uint64                `json:"epoch"`
@@ -119,6 +119,9 @@ type Overview struct {
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.
 	Workstations []membership.Workstation `json:"workstations"`
+	// Study is nil if the overview describes study 0. Studies lists all that are not deleted.
+	Study   *StudyDetail   `json:"-" cbor:"study,omitempty"`
+	Studies []StudySummary `json:"-" cbor:"studies,omitempty"`
 	// ReplacedKeys holds the earlier keys of Workstations.
 	ReplacedKeys ReplacedKeys `json:"-" cbor:"replaced_keys,omitzero"`
 }

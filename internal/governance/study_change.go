@@ -62,21 +62,22 @@ func (change *Change) describeStudyChange() (text string, stated Change) {
 	}
 	stated.Plan = change.Plan
 	if change.Kind == SetTerms {
-		return "set the terms of " + describePlan(change.Plan), stated
+		return "set the terms of " + DescribePlan(change.Plan), stated
 	}
 	stated.Settings = change.Settings
 	stated.Configuration = change.Configuration
 	stated.Model = change.Model
 	stated.ManifestDigest = change.ManifestDigest
 	text = fmt.Sprintf("create %s, from model %v (manifest %v), and %s",
-		describePlan(change.Plan), change.Model, change.ManifestDigest, change.describeSettings())
+		DescribePlan(change.Plan), change.Model, change.ManifestDigest, change.describeSettings())
 	if len(change.Configuration) > 0 {
 		text += ", and " + describeConfiguration(change.Configuration)
 	}
 	return text, stated
 }
 
-func describePlan(plan *membership.Plan) string {
+// DescribePlan returns plan in words.
+func DescribePlan(plan *membership.Plan) string {
 	text := fmt.Sprintf("study %q of %q with collusion_limit=%d", plan.Name, plan.Participants, plan.CollusionLimit)
 	if plan.RoundLimit != 0 {
 		text += fmt.Sprintf(", rounds=%d", plan.RoundLimit)
@@ -106,8 +107,8 @@ func checkEntrySize(description string, value any) error {
 	return nil
 }
 
-// isForOtherStudy reports whether change leaves the consortium and study 0 as they are.
-func (change *Change) isForOtherStudy() bool {
+// IsForOtherStudy reports whether change leaves the consortium and study 0 as they are.
+func (change *Change) IsForOtherStudy() bool {
 	return change.Study != 0 || slices.Contains([]Kind{CreateStudy, SetTerms, EndStudy, DeleteStudy}, change.Kind)
 }
 

@@ -53,8 +53,8 @@ func (consent *Consent) IncludesWorkstation(name string) bool {
 	return !consent.HasLeft && (len(consent.Workstations) == 0 || slices.Contains(consent.Workstations, name))
 }
 
-// findConsent returns the answer to the current terms by the current key of hospital. Everybody has joined study 0.
-func (study *Study) findConsent(hospital *Hospital) (consent Consent, isFound bool) {
+// FindConsent returns the answer to the current terms by the current key of hospital. Everybody has joined study 0.
+func (study *Study) FindConsent(hospital *Hospital) (consent Consent, isFound bool) {
 	if study.Terms == nil {
 		return Consent{}, true
 	}
@@ -68,7 +68,7 @@ func (membership *Membership) HasJoined(name string) bool {
 	if index < 0 {
 		return false
 	}
-	consent, isFound := membership.findConsent(&membership.Hospitals[index])
+	consent, isFound := membership.FindConsent(&membership.Hospitals[index])
 	return isFound && !consent.HasLeft
 }
 
@@ -82,7 +82,7 @@ func (membership *Membership) HasJoinedWith(workstation *Workstation) bool {
 // ListUndecidedParticipants returns those that have neither joined nor declined the current terms.
 func (membership *Membership) ListUndecidedParticipants() (names []string) {
 	for _, hospital := range membership.ListParticipants() {
-		if _, isFound := membership.findConsent(&hospital); !isFound {
+		if _, isFound := membership.FindConsent(&hospital); !isFound {
 			names = append(names, hospital.Name)
 		}
 	}

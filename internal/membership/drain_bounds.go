@@ -112,3 +112,10 @@ func ComputeLongestHold(hospitals []Hospital, settings *Settings, updateLength i
 	}
 	return holdTime
 }
+
+// ComputeRoundSchedule returns the time from the start of a round's check_in_timeout until it has passed all deadlines.
+func (membership *Membership) ComputeRoundSchedule() time.Duration {
+	settings := &membership.Settings
+	return time.Duration(settings.CheckInTimeout+settings.SubmitTimeout) +
+		ComputeLongestHold(membership.Hospitals, settings, settings.GetVectorLength(&membership.Manifest))
+}

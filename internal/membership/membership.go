@@ -125,7 +125,7 @@ func NewDirectory(membership *Membership) *Directory {
 		if membership.Hospitals[index].IsSuspended || membership.IsTrainingPaused() || !isInCohort(workstation.Name) {
 			continue
 		}
-		consent, hasAnswered := membership.findConsent(&membership.Hospitals[index])
+		consent, hasAnswered := membership.FindConsent(&membership.Hospitals[index])
 		if !hasAnswered || !consent.IncludesWorkstation(workstation.Name) {
 			continue
 		}

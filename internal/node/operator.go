@@ -62,10 +62,11 @@ func (source *logSource) AnswerGovernance() {
 	if member, isMember := node.access.FindMember(source.request.Key); isMember {
 		hospital = state.Membership.Hospitals[member].Name
 	}
-	overview := state.Governance.GetOverview(hospital, source.request.Proposal)
-	overview.Epoch = state.Domain.Epoch
-	overview.Model = state.StudyState.Model
-	overview.SpentRho = state.StudyState.SpentRho
+	overview := state.GetOverview(hospital, source.request.Study, source.request.Proposal)
+	if overview == nil {
+		source.request.Refuse(protocol.RefusalInvalid, "study %d does not exist", source.request.Study)
+		return
+	}
 	source.request.Respond(&protocol.Response{Overview: overview})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/wire"
@@ -48,7 +49,7 @@ const (
 	// GetStatus waits until the validator has reached Phase of Round, and returns Status. Round 0 never waits, and
 	// is the only request that a validator answers while it catches up. Digest only distinguishes a query.
 	GetStatus
-	// GetGovernance returns Overview, with the manifest of Proposal.
+	// GetGovernance returns the Overview of Study, with the manifest of Proposal.
 	GetGovernance
 	// SubmitAction carries Action, and waits until the ledger has executed it: Outcome. Closing the connection stops
 	// the validator from submitting it again.
@@ -111,7 +112,8 @@ type Request struct {
 	// IsClipped is the argument of AddClippingFlag with which Countersignature was signed.
 	IsClipped bool `cbor:",omitempty"`
 	// Provenance is the argument of AddProvenance with which Countersignature was signed.
-	Provenance Provenance `cbor:",omitzero"`
+	Provenance Provenance         `cbor:",omitzero"`
+	Study      membership.StudyID `cbor:",omitempty"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// IsPacked asks GetArtifact for the bytes from Start to End of an aggregate in the encoding of package rice.

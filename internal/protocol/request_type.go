@@ -48,7 +48,7 @@ var requestTypes = map[Operation]requestType{
 	GetProvenEntries: {scalarLimits, listRange},
 	GetHead:          {scalarLimits, func(r *Request) []any { return []any{&r.Digest} }},
 	GetStatus:        {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Phase, &r.Digest} }},
-	GetGovernance:    {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
+	GetGovernance:    {scalarLimits, func(r *Request) []any { return []any{&r.Proposal, &r.Study} }},
 	SubmitAction:     {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	BeginModelUpload: {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},

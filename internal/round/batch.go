@@ -62,6 +62,8 @@ func (state *State) creditMembers(manifest *protocol.BatchManifest) {
 			IsClipped:    manifest.ClippedMembers.IsSet(position),
 			Weight:       state.getAdjustedWeight(member.Workstation),
 
+			HospitalRosterCount: state.countNoiseShares(member.Workstation),
+
 			Study:         state.Study.GetID(),
 			TrainerDigest: manifest.GetProvenance(position).Trainer,
 			DataVersion:   manifest.GetProvenance(position).DataVersion,

@@ -59,6 +59,14 @@ func (roster *Roster) checkCoverage(isSurvivor []bool, action string) error {
 	return nil
 }
 
+// countNoiseShares returns auditlog.Contribution.HospitalRosterCount for workstation, which is on the roster.
+func (state *State) countNoiseShares(workstation uint32) int {
+	if !state.Study.Settings.IsDifferential() {
+		return 0
+	}
+	return state.Roster.hospitalCounts[state.getHospital(workstation)]
+}
+
 // mayHaveReleased reports whether anybody may know the aggregate of the round that ends with result.
 func mayHaveReleased(result *auditlog.RoundResult) bool {
 	return result.Outcome != auditlog.OutcomeAborted || result.AbortReason == errClosureLost.Error()

@@ -134,6 +134,7 @@ func (state *State) sealRoster() {
 		WeightFloor:      roster.WeightFloor,
 		TotalWeight:      roster.TotalWeight,
 		ScaleLimit:       roster.ScaleLimit,
+		NoiseCoverage:    roster.NoiseCoverage,
 		Time:             state.GetTime(),
 	})
 	state.Roster = roster

@@ -7,10 +7,20 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
-// signAcceptance takes the sequence from the clock, so that it also exceeds those of votes that are not yet decided.
+// getNextSequence follows previousSequence, which previousKey has signed. It reads the clock, so that it also exceeds
+// those of votes that are not yet decided.
+func (client *Client) getNextSequence(previousKey identity.PublicKey, previousSequence uint64) uint64 {
+	sequence := uint64(max(1, time.Now().UnixMilli()))
+	if previousKey == client.dialer.Key.GetPublicKey() {
+		return max(sequence, previousSequence+1)
+	}
+	return sequence
+}
+
 func (client *Client) signAcceptance(
 	overview *governance.Overview, policy membership.Policy,
 ) (*membership.Acceptance, error) {
@@ -18,10 +28,7 @@ func (client *Client) signAcceptance(
 	if err != nil {
 		return nil, err
 	}
-	sequence := uint64(max(1, time.Now().UnixMilli()))
-	if overview.Acceptance.Key == client.dialer.Key.GetPublicKey() {
-		sequence = max(sequence, overview.Acceptance.Sequence+1)
-	}
+	sequence := client.getNextSequence(overview.Acceptance.Key, overview.Acceptance.Sequence)
 	return membership.SignAcceptance(client.dialer.Key, genesis.ComputeLedgerID(), policy, sequence), nil
 }
 
@@ -82,7 +89,7 @@ func (client *Client) attachAcceptance(ctx context.Context, action *governance.A
 	if proposal != nil && proposal.ComputeDigest() == action.ProposalDigest {
 		motion = &proposal.Motion
 	}
-	if motion == nil {
+	if motion == nil || motion.Change.IsForOtherStudy() {
 		return action, nil
 	}
 	policy, isSet := motion.Change.GetPolicy()

@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
 )
@@ -35,6 +36,8 @@ type Client struct {
 	dialer   transport.Dialer
 	address  string
 	endpoint *apiclient.Endpoint
+	// study is the one that overviews describe.
+	study membership.StudyID
 	// member is nil unless the hospital has a gateway in place of a validator.
 	member *memberClient
 }
@@ -95,7 +98,7 @@ func (client *Client) sendRequest(
 	case client.member == nil, request.Operation == protocol.GetStatus, request.Operation == protocol.GetEntries,
 		request.Operation == protocol.GetCheckpoint:
 	case request.Operation == protocol.GetGovernance:
-		return client.member.getOverview(ctx, request.Proposal)
+		return client.member.getOverview(ctx, request)
 	case request.Operation == protocol.SubmitAction && !request.Action.IsVote():
 		return client.member.submitAction(ctx, request.Action)
 	default:
@@ -128,7 +131,7 @@ func (client *Client) GetOverview(ctx context.Context) (*governance.Overview, er
 }
 
 func (client *Client) getOverview(ctx context.Context, proposalID uint64) (*governance.Overview, error) {
-	request := protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}
+	request := protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID, Study: client.study}
 	response, err := retryDuringStartup(ctx, func() (*protocol.Response, error) {
 		return client.sendRequest(ctx, request, nil)
 	})

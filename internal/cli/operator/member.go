@@ -128,13 +128,12 @@ func repeatUntilAgreed(ctx context.Context, ask func() (*protocol.Response, erro
 	}
 }
 
-func (client *memberClient) getOverview(ctx context.Context, proposalID uint64) (*protocol.Response, error) {
+func (client *memberClient) getOverview(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
 	return repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
 		_, err := client.gateway.GetOpening(ctx, 0)
 		if err != nil {
 			return nil, fmt.Errorf("ask the hospital's gateway for the validators: %w", err)
 		}
-		request := protocol.Request{Operation: protocol.GetGovernance, Proposal: proposalID}
 		return client.askValidators(ctx, request, false)
 	})
 }
@@ -168,7 +167,7 @@ type pendingAction struct {
 }
 
 func (client *memberClient) orderAction(ctx context.Context, pending *pendingAction) (*protocol.Response, error) {
-	response, err := client.getOverview(ctx, 0)
+	response, err := client.getOverview(ctx, protocol.Request{Operation: protocol.GetGovernance})
 	if err != nil {
 		return nil, err
 	}

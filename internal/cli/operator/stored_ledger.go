@@ -77,22 +77,25 @@ func (files *serviceFiles) listRequiredBlobs(state *round.State) (names []string
 	for _, digest := range state.ListArtifacts() {
 		expiryRanks[digest] = 0
 	}
-	published := state.StudyState.Published
-	for index, result := range published {
-		expiryRanks[result.Model] = index
-		expiryRanks[result.Aggregate] = index
+	for _, study := range state.Snapshot.ListStudies() {
+		for index, result := range study.Published {
+			expiryRanks[result.Model] = index
+			expiryRanks[result.Aggregate] = index
+		}
 	}
 	// A starting validator writes the current manifest, and the first model while that is the current one.
 	delete(expiryRanks, wire.HashBytes(wire.Encode(&state.Study.Manifest)))
-	if state.StudyState.Model == files.genesis.Model && files.plaintexts[initialModelFileName] != nil {
+	if state.Snapshot.Model == files.genesis.Model && files.plaintexts[initialModelFileName] != nil {
 		delete(expiryRanks, files.genesis.Model)
 	}
 	if state.Committee.FindIndex(files.key) < 0 {
 		// No peer serves a removed validator, so it may lack the results of its last round for good.
-		delete(expiryRanks, state.StudyState.Model)
-		delete(expiryRanks, state.StudyState.OptimizerState)
-		if len(published) > 0 {
-			delete(expiryRanks, published[len(published)-1].Aggregate)
+		for _, study := range state.Snapshot.ListStudies() {
+			delete(expiryRanks, study.Model)
+			delete(expiryRanks, study.OptimizerState)
+			if count := len(study.Published); count > 0 {
+				delete(expiryRanks, study.Published[count-1].Aggregate)
+			}
 		}
 	}
 	digests := slices.SortedFunc(maps.Keys(expiryRanks), func(left, right wire.Digest) int {

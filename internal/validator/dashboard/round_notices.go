@@ -28,9 +28,7 @@ const skipWindowRoundCount = 6
 
 // computeRoundSchedule returns the age at which a round has passed all its deadlines.
 func computeRoundSchedule(members *membership.Membership) time.Duration {
-	settings := &members.Settings
-	return time.Duration(settings.RoundPeriod+settings.CheckInTimeout+settings.SubmitTimeout) +
-		membership.ComputeLongestHold(members.Hospitals, settings, settings.GetVectorLength(&members.Manifest))
+	return time.Duration(members.Settings.RoundPeriod) + members.ComputeRoundSchedule()
 }
 
 // lowBudgetRoundCount is the number of remaining rounds from which the privacy budget is a warning, as in alerts.yml.

@@ -1,0 +1,52 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// SelectStudy makes the later overviews and readers describe the study with name.
+func (client *Client) SelectStudy(ctx context.Context, name string) error {
+	client.study = 0
+	if name == membership.FoundingStudyName {
+		return nil
+	}
+	overview, err := client.GetOverview(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, summary := range overview.Studies {
+		if summary.Name == name {
+			client.study = summary.ID
+			return nil
+		}
+		names = append(names, summary.Name)
+	}
+	return fmt.Errorf("study %q does not exist, expected one of %q; a proposed one exists once its proposal is applied",
+		name, names)
+}
+
+// GetStudyID returns the selected study, which is 0 until SelectStudy.
+func (client *Client) GetStudyID() membership.StudyID { return client.study }
+
+// SubmitConsent completes consent for the terms of study, signs it and waits until the ledger has executed it.
+func (client *Client) SubmitConsent(
+	ctx context.Context, study *governance.StudyDetail, consent membership.Consent,
+) (*governance.Outcome, error) {
+	genesis, _, err := founding.LoadTrust(client.Directory)
+	if err != nil {
+		return nil, err
+	}
+	ledger := genesis.ComputeLedgerID()
+	consent.Study = study.Terms.Study
+	// The digest is that of the terms that the operator is shown, whatever the validators state.
+	consent.Terms = study.Terms.ComputeDigest(ledger)
+	consent.Sequence = client.getNextSequence(study.Consent.Key, study.Consent.Sequence)
+	consent.Sign(client.dialer.Key, ledger)
+	return client.SubmitAction(ctx, &governance.Action{Consent: &consent}, nil)
+}

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+)
+
+func newStudyCommand() *cobra.Command {
+	return newGroupCommand("study", "Join and leave studies, and steer one as its lead",
+		newStudyListCommand(), newStudyShowCommand(), newStudyJoinCommand(), newStudyLeaveCommand(),
+		newLeadCommand("configure NAME KEY=VALUE...", "As the lead, change delegated keys of the configuration",
+			governance.SetConfiguration, parseChange),
+		newLeadCommand("pause NAME", "As the lead, pause a study", governance.PauseTraining, parseChange),
+		newLeadCommand("resume NAME", "As the lead, end its pause", governance.ResumeTraining, parseChange),
+		newLeadCommand("rollback NAME ROUND|DIGEST|"+bestModelArgument,
+			"As the lead, restore a model of 'model list --study NAME'", governance.RollBack, parseLeadRollback))
+}
+
+func addStudyFlag(command *cobra.Command) *string {
+	return command.Flags().String("study", membership.FoundingStudyName, "the `NAME` of a study of 'study list'")
+}
+
+// studyAction is a command on the study that its first argument names.
+type studyAction func(
+	ctx context.Context, client *operator.Client, overview *governance.Overview, arguments []string,
+) (*report, error)
+
+// configureStudyCommand passes run the arguments after the name, and refuses study 0.
+func configureStudyCommand(command *cobra.Command, run studyAction) *cobra.Command {
+	command.Args = newArgumentCheck(command.Use)
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, arguments []string,
+	) (*report, error) {
+		overview, err := selectGovernedStudy(ctx, client, arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		return run(ctx, client, overview, arguments[1:])
+	})
+}
+
+// selectGovernedStudy selects a study that has terms, and returns its overview.
+func selectGovernedStudy(ctx context.Context, client *operator.Client, name string) (*governance.Overview, error) {
+	if name == membership.FoundingStudyName {
+		return nil, fmt.Errorf("study %q belongs to the whole consortium, and has no terms or lead; use "+
+			"'fedledger governance show' and 'propose'", name)
+	}
+	if err := client.SelectStudy(ctx, name); err != nil {
+		return nil, err
+	}
+	return client.GetOverview(ctx)
+}
+
+// effectFlag is --wait of a command whose action takes effect when the round ends.
+type effectFlag struct{ waits *bool }
+
+func addEffectFlag(command *cobra.Command) effectFlag {
+	return effectFlag{command.Flags().Bool("wait", false, "return only once the round has ended")}
+}
+
+// reportEffect returns the report of an action on study, whose text ends with effect.
+func (flag effectFlag) reportEffect(
+	ctx context.Context, client *operator.Client, study *governance.StudyDetail, outcome *governance.Outcome,
+	effect string,
+) (_ *report, err error) {
+	if *flag.waits {
+		err = client.WaitForRoundEnd(ctx, outcome.Round)
+	}
+	value := map[string]any{"study": study.Terms.Name, "terms_digest": study.TermsDigest, "from_round": outcome.Round + 1}
+	return newReport(value, "study %s, from round %d on: %s", study.Terms.Name, outcome.Round+1, effect), err
+}
+
+func newStudyJoinCommand() *cobra.Command {
+	command := &cobra.Command{Use: "join NAME", Short: "Sign a study's terms and privacy policy for this hospital"}
+	names := command.Flags().String("workstations", "",
+		"the `NAMES` that take part, separated by commas (default: all, later ones too)")
+	digest := command.Flags().String("digest", "",
+		"the digest that 'study show NAME' printed (required once the terms have changed)")
+	flag := addEffectFlag(command)
+	return configureStudyCommand(command, func(
+		ctx context.Context, client *operator.Client, overview *governance.Overview, _ []string,
+	) (*report, error) {
+		study := overview.Study
+		consent := membership.Consent{Workstations: membership.ParseCohort(*names)}
+		// An operator may have read earlier terms, so only the first ones are safe to sign without their digest.
+		needsDigest := study.Terms.Version > 1 && study.Consent.Terms != study.TermsDigest
+		switch {
+		case (needsDigest || command.Flags().Changed("digest")) && !strings.EqualFold(*digest, study.TermsDigest.String()):
+			return nil, fmt.Errorf("--digest is %q, expected that of version %d of the terms; read 'fedledger study "+
+				"show %s', which prints it", *digest, study.Terms.Version, study.Terms.Name)
+		case command.Flags().Changed("workstations") && len(consent.Workstations) == 0:
+			return nil, errors.New("--workstations is empty, expected at least one name; omit it to join with all")
+		}
+		table := newTable(command.ErrOrStderr())
+		writeTerms(table, overview)
+		if err := table.Flush(); err != nil {
+			return nil, err
+		}
+		outcome, err := client.SubmitConsent(ctx, study, consent)
+		if err != nil {
+			return nil, err
+		}
+		return flag.reportEffect(ctx, client, study, outcome, "joined with "+describeWorkstations(&consent))
+	})
+}
+
+func describeWorkstations(consent *membership.Consent) string {
+	if len(consent.Workstations) == 0 {
+		return "all workstations"
+	}
+	return fmt.Sprintf("the workstations %q", consent.Workstations)
+}
+
+func newStudyLeaveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "leave NAME", Short: "Leave or decline a study, which ends access to its models"}
+	flag := addEffectFlag(command)
+	return configureStudyCommand(command, func(
+		ctx context.Context, client *operator.Client, overview *governance.Overview, _ []string,
+	) (*report, error) {
+		outcome, err := client.SubmitConsent(ctx, overview.Study, membership.Consent{HasLeft: true})
+		if err != nil {
+			return nil, err
+		}
+		return flag.reportEffect(ctx, client, overview.Study, outcome, "left")
+	})
+}
+
+// newLeadCommand returns the command by which a study's lead makes a change of kind without a vote.
+func newLeadCommand(usage, summary string, kind governance.Kind, parse changeParser) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: summary}
+	flag := addEffectFlag(command)
+	return configureStudyCommand(command, func(
+		ctx context.Context, client *operator.Client, overview *governance.Overview, arguments []string,
+	) (*report, error) {
+		draft := &proposalDraft{Change: governance.Change{Kind: kind}, client: client}
+		if err := parse(ctx, draft, arguments); err != nil {
+			return nil, err
+		}
+		draft.Study = client.GetStudyID()
+		outcome, err := client.SubmitAction(ctx, &governance.Action{Lead: &draft.Change}, nil)
+		if err != nil {
+			return nil, err
+		}
+		draft.Study = 0 // The report names the study.
+		effect := formatChange(draft.Change)
+		members := &membership.Membership{Study: membership.Study{Configuration: overview.Configuration}}
+		if values := draft.ListCurrentValues(members); len(values) > 0 {
+			effect += "; replaces " + formatAssignments(values)
+		}
+		return flag.reportEffect(ctx, client, overview.Study, outcome, effect)
+	})
+}
+
+func parseLeadRollback(ctx context.Context, draft *proposalDraft, arguments []string) error {
+	err := parseRollback(ctx, draft, arguments)
+	draft.Change = governance.NewLeadRollback(draft.client.GetStudyID(), draft.GetModelReference())
+	return err
+}
