@@ -54,6 +54,12 @@ func (run *mergedRun) buildPhases(round *Round, openedAt float64) (phases []Phas
 	}
 	for index, event := range phaseEvents {
 		spans := round.listSpans(event, phaseEvents[:index])
+		if event == record.ClosedAt.Name || event == record.EndedAt.Name {
+			// A member has no event between its receipt and these, so its phase would include the idle time.
+			spans = slices.DeleteFunc(spans, func(span HospitalPhase) bool {
+				return run.scenario.IsLightGateway(span.Hospital)
+			})
+		}
 		if len(spans) == 0 {
 			continue
 		}

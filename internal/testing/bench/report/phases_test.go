@@ -47,7 +47,8 @@ func TestPhaseSeparatesTheTailAndSkipsAFaultyValidator(t *testing.T) {
 		part.Hospitals = append(part.Hospitals, hospital)
 		round.Hospitals = append(round.Hospitals, HospitalTimes{receiptEvent: 1, record.ClosedAt.Name: closedSeconds})
 	}
-	phases := (&mergedRun{scenario: &scenario.Scenario{}, parts: []*record.Part{part}}).buildPhases(round, 0)
+	input := &scenario.Scenario{Hospitals: make([]int, len(round.Hospitals))}
+	phases := (&mergedRun{scenario: input, parts: []*record.Part{part}}).buildPhases(round, 0)
 	if len(phases) != 2 || phases[0].HospitalCount != 11 || phases[1].HospitalCount != 10 ||
 		phases[1].Slowest[0].Hospital != 9 {
 		t.Fatalf("the phases are %+v, expected 11 receipts, and 10 closes of which that of hospital 9 is last", phases)
