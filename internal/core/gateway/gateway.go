@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -77,6 +78,7 @@ func New(config Config) *Gateway {
 		environment: shared, submissions: submissions, bundles: bundles, slots: slots, storage: storage,
 		deliverer: deliverer, sealer: sealer,
 	}
+	gateway.ownUploads.sampleInterval = config.TimeoutFactor.Scale(transfer.StallTimeout)
 	gateway.fetcher = gateway.newFetcher()
 	return gateway
 }

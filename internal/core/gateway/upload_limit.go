@@ -8,31 +8,30 @@ import (
 
 const (
 	// uploadLimitGain is the limit over the number of uploads that the link has carried at the reference rate.
-	uploadLimitGain = 1.5
-	// minUnslowedShare of the reference rate shows that uploads do not compete. It is halfway to 1/uploadLimitGain.
-	minUnslowedShare = 5.0 / 6
-	// minUsedShare of the peak rate shows that the link is still in use.
-	minUsedShare = 1.0 / 2
+	uploadLimitGain = 2
+	// An upload that is slowUploadDivisor times slower than the reference is limited by its own link.
+	slowUploadDivisor = 8
 	// rateSampleCount samples outlast a pause of the process or of the network.
 	rateSampleCount = 3
 	// congestedUploadCount uploads fill a link whose queue holds too few packets for maxOwnUploadCount. Such a link
 	// stalls more than one in stalledShareDivisor of them.
-	congestedUploadCount, stalledShareDivisor = 16, 4
+	congestedUploadCount, stalledShareDivisor = 12, 8
 	// backoffStallFactor stall timeouts are longer than the first four retransmissions of a packet.
 	backoffStallFactor = 4
 )
 
 // uploadLimit decides how many uploads of the own hospital run at once. Hundreds of TCP connections on one full link
 // lose so many packets that their heartbeats stop, whereas hundreds of slow links must all be used. So the limit
-// exceeds its minimum only while further uploads slow no other (journal/bug-uploads-congest-the-local-network.md).
+// grows only while that raises the total rate (journal/bug-uploads-congest-the-local-network.md).
 type uploadLimit struct {
+	sampleInterval time.Duration
 	// receivedBytes and uploadTime, the sum over all uploads, are those since sampledAt. Connections add to the former.
 	receivedBytes atomic.Int64
 	uploadTime    time.Duration
 	sampledAt     time.Time
-	// activeCount uploads were running at countedAt, and stalledCount of those received nothing.
-	activeCount, stalledCount int
-	countedAt                 time.Time
+	// activeCount uploads were running at countedAt, of which stalledCount received nothing and slowCount little.
+	activeCount, stalledCount, slowCount int
+	countedAt                            time.Time
 	// totalRates and uploadRates hold the latest samples in bytes a second, of all uploads and of the average one.
 	totalRates, uploadRates [rateSampleCount]float64
 	sampleCount             int
@@ -50,12 +49,18 @@ func (limit *uploadLimit) getMinCount() int {
 	return maxOwnUploadCount
 }
 
-func (limit *uploadLimit) getMaxCount() int { return max(limit.getMinCount(), limit.probeCount) }
+func (limit *uploadLimit) hasRoom() bool {
+	return limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount)
+}
 
-func (limit *uploadLimit) countUpload(isStalled bool) {
+// countUpload takes a running upload that has received sizeBytes in age.
+func (limit *uploadLimit) countUpload(sizeBytes int64, age time.Duration, isStalled bool) {
+	isSlow := age > limit.sampleInterval && slowUploadDivisor*float64(sizeBytes) < limit.referenceRate*age.Seconds()
 	limit.activeCount++
 	if isStalled {
 		limit.stalledCount++
+	} else if isSlow && !limit.wasCongested {
+		limit.slowCount++
 	}
 }
 
@@ -63,12 +68,12 @@ func (limit *uploadLimit) countUpload(isStalled bool) {
 // each lost retransmission, so that one upload could outlast the phase, whereas a new connection starts at once.
 func (limit *uploadLimit) isBackingOff(upload *Upload, now time.Time) bool {
 	latestRate := limit.totalRates[(limit.sampleCount+rateSampleCount-1)%rateSampleCount]
-	return limit.wasCongested && latestRate > minUsedShare*limit.peakRate && !upload.isSpooling.Load() &&
+	return limit.wasCongested && latestRate > limit.peakRate/uploadLimitGain && !upload.isSpooling.Load() &&
 		upload.isStalled(now) && now.Sub(upload.observedAt) > backoffStallFactor*upload.stallTimeout
 }
 
 // update takes a sample once sampleInterval has passed. The caller then calls countUpload for each running upload.
-func (limit *uploadLimit) update(now time.Time, sampleInterval time.Duration) {
+func (limit *uploadLimit) update(now time.Time) {
 	if limit.uploadTime == 0 {
 		limit.sampledAt = limit.countedAt
 	}
@@ -82,8 +87,9 @@ func (limit *uploadLimit) update(now time.Time, sampleInterval time.Duration) {
 	limit.countedAt = now
 	limit.activeCount = 0
 	limit.stalledCount = 0
+	limit.slowCount = 0
 	elapsed := now.Sub(limit.sampledAt)
-	if limit.uploadTime == 0 || elapsed < sampleInterval {
+	if limit.uploadTime == 0 || elapsed < limit.sampleInterval {
 		return
 	}
 	receivedBytes := float64(limit.receivedBytes.Swap(0))
@@ -96,20 +102,18 @@ func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
 	limit.totalRates[limit.sampleCount%rateSampleCount] = totalRate
 	limit.uploadRates[limit.sampleCount%rateSampleCount] = uploadRate
 	limit.sampleCount++
-	// The reference falls only while few uploads run or the link is half idle, so congestion cannot raise the limit.
-	if int(meanCount) <= limit.getMinCount() || slices.Max(limit.totalRates[:]) < minUsedShare*limit.peakRate {
+	// The reference falls only while few uploads run or the link is half idle, so competition cannot raise the limit.
+	if int(meanCount) <= limit.getMinCount() || slices.Max(limit.totalRates[:]) < limit.peakRate/uploadLimitGain {
 		limit.referenceRate = slices.Max(limit.uploadRates[:])
 		limit.peakRate = 0
 	}
 	limit.referenceRate = max(limit.referenceRate, uploadRate)
 	limit.peakRate = max(limit.peakRate, totalRate)
-	limit.probeCount = 0
-	// The first sample includes the start of the connections, so it underestimates the reference.
-	if (limit.sampleCount > 1 || totalRate == 0) && uploadRate >= minUnslowedShare*limit.referenceRate {
-		carriedCount := meanCount
-		if totalRate > 0 {
-			carriedCount = totalRate / limit.referenceRate
-		}
-		limit.probeCount = int(uploadLimitGain * carriedCount)
+	switch {
+	case limit.referenceRate == 0:
+		limit.probeCount = int(uploadLimitGain * meanCount)
+	case limit.sampleCount > 1:
+		// The first sample includes the start of the connections, so it underestimates the reference.
+		limit.probeCount = int(uploadLimitGain * totalRate / limit.referenceRate)
 	}
 }

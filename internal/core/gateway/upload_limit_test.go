@@ -29,26 +29,27 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 			pendingCount++
 		}
 	}
-	var limit uploadLimit
+	limit := uploadLimit{sampleInterval: time.Second}
 	var linkRate float64
 	for ; pendingCount > 0 && elapsed < time.Hour; elapsed += step {
 		if elapsed%time.Second == 0 {
 			linkRate = model.getLinkRate(elapsed, random)
 		}
-		limit.update(time.Unix(0, 0).Add(elapsed), time.Second)
+		limit.update(time.Unix(0, 0).Add(elapsed))
 		newCount, offeredRate := 0, 0.0
 		for _, running := range active {
+			limit.countUpload(int64((updateSize-running.missingSize)*1e6), elapsed-running.startedAt, linkRate == 0)
 			if elapsed-running.startedAt < time.Second {
 				newCount++
 			}
 		}
 		for ; len(queued) > 0 && newCount < maxOwnUploadCount &&
-			(!isLimited || len(active) < limit.getMaxCount()); newCount++ {
+			(!isLimited || limit.hasRoom()); newCount++ {
 			queued[0].startedAt = elapsed
 			active = append(active, queued[0])
 			queued = queued[1:]
+			limit.countUpload(0, 0, false)
 		}
-		limit.activeCount = len(active)
 		maxActiveCount = max(maxActiveCount, len(active))
 		for _, running := range active {
 			offeredRate += running.rate
@@ -93,15 +94,15 @@ func TestUploadLimitUsesSlowLinksAndSparesAFullOne(t *testing.T) {
 		maxActiveCount int
 		maxSlowdown    float64
 	}{
-		"full link":             {linkModel{useRates(125, 125), varyRate(125, 125)}, 96, 1.02},
+		"full link":             {linkModel{useRates(125, 125), varyRate(125, 125)}, 128, 1.02},
 		"full link with noise":  {linkModel{useRates(125, 125), varyRate(60, 125)}, 176, 1.02},
 		"full link with pauses": {linkModel{useRates(125, 125), pauseRegularly}, 128, 1.02},
 		"slow links":            {linkModel{useRates(1.25, 1.25), varyRate(1250, 1250)}, 400, 1.1},
-		"slow links fill it":    {linkModel{useRates(1.25, 1.25), varyRate(250, 250)}, 304, 1.3},
-		"fast ones first":       {linkModel{useRates(125, 1.25), varyRate(1250, 1250)}, 400, 1.2},
-		"slower ones later":     {linkModel{useRates(2.5, 1.25), varyRate(1250, 1250)}, 400, 1.5},
-		"mixed links":           {linkModel{mixRates, varyRate(1250, 1250)}, 400, 1.5},
-		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 256, 1.1},
+		"slow links fill it":    {linkModel{useRates(1.25, 1.25), varyRate(250, 250)}, 400, 1.35},
+		"fast ones first":       {linkModel{useRates(125, 1.25), varyRate(1250, 1250)}, 400, 1.1},
+		"slower ones later":     {linkModel{useRates(2.5, 1.25), varyRate(1250, 1250)}, 400, 1.1},
+		"mixed links":           {linkModel{mixRates, varyRate(1250, 1250)}, 400, 1.1},
+		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 400, 1.1},
 	} {
 		for seed := range uint64(5) {
 			elapsed, activeCount := test.model.runUploads(seed, true)

@@ -69,11 +69,11 @@ func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
 	deadline := gateway.computeUploadEnd()
 	own := &gateway.ownUploads
-	own.update(now, gateway.TimeoutFactor.Scale(transfer.StallTimeout))
+	own.update(now)
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, submission := range slices.Clone(gateway.submissions.admitted) {
 		isRemote := gateway.isRemote(submission.hospital)
-		hasRoom := activeCounts[submission.home] < maxOwnUploadCount && own.activeCount < own.getMaxCount()
+		hasRoom := activeCounts[submission.home] < maxOwnUploadCount && own.hasRoom()
 		if isRemote {
 			hasRoom = activeCounts[submission.home] < maxRemoteUploadCount
 		}
@@ -82,10 +82,10 @@ func (gateway *Gateway) startQueuedUploads() {
 			gateway.startUpload(submission)
 		}
 		if !isRemote && submission.state == submissionUploading {
-			own.countUpload(submission.upload.isStalled(now))
-			// After the deadline, the gateway takes only one repeated upload of each workstation.
-			if own.isBackingOff(submission.upload, now) && !gateway.submissions.hasLateUpload[submission.workstation] {
-				submission.upload.needsNewConnection.Store(true)
+			upload := submission.upload
+			own.countUpload(upload.receivedBytes.Load(), now.Sub(upload.startedAt), upload.isStalled(now))
+			if own.isBackingOff(upload, now) && gateway.canAwaitRepeatedUpload(submission) {
+				upload.needsNewConnection.Store(true)
 			}
 		}
 		// An upload that cannot finish must not keep the queued ones waiting until the deadline.
@@ -94,6 +94,15 @@ func (gateway *Gateway) startQueuedUploads() {
 			activeCounts[submission.home]++
 		}
 	}
+}
+
+// canAwaitRepeatedUpload reports whether the workstation of submission may upload again, and queued colleagues keep the
+// phase open until it does.
+func (gateway *Gateway) canAwaitRepeatedUpload(submission *Submission) bool {
+	return !gateway.submissions.hasLateUpload[submission.workstation] &&
+		slices.ContainsFunc(gateway.submissions.admitted, func(other *Submission) bool {
+			return other.state == submissionQueued && other.home == submission.home
+		})
 }
 
 func (gateway *Gateway) startUpload(submission *Submission) {
