@@ -35,6 +35,7 @@ type options struct {
 	hasSlowLinks         bool
 	hasRelays            bool
 	isPacked             bool
+	policyCase           string
 	profilePath          string
 }
 
@@ -78,6 +79,7 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.BoolVar(&selected.hasRelays, "relays", false, "make gateways use relays; without effect beside --links")
 	flags.BoolVar(&selected.isPacked, "packed", false, "set update_bits=15, with a model large enough for it")
+	flags.StringVar(&selected.policyCase, "policy", "", fmt.Sprint("add one of the cases ", simulation.PolicyCases))
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	cli.RequireDecimalFlags(command)
 	return command
@@ -89,6 +91,10 @@ func (selected *options) validate() error {
 			return fmt.Errorf("--validators holds %d, expected %d to %d",
 				count, membership.MinValidators, membership.MaxValidators)
 		}
+	}
+	name := simulation.PolicyCase(selected.policyCase)
+	if name != "" && !slices.Contains(simulation.PolicyCases, name) {
+		return fmt.Errorf("--policy is %q, expected one of %q", name, simulation.PolicyCases)
 	}
 	if selected.seedCount < 1 || selected.workerCount < 1 {
 		return fmt.Errorf("--count is %d and --workers is %d, expected 1 or more",
@@ -128,6 +134,9 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 		schedule.DrawLinkRates()
 	} else if selected.hasRelays {
 		schedule.UseRelays()
+	}
+	if selected.policyCase != "" {
+		schedule.DrawPolicy(simulation.PolicyCase(selected.policyCase))
 	}
 	return schedule
 }

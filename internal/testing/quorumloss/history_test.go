@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -49,12 +50,17 @@ type consortium struct {
 	silent        *nodetest.Validator
 	bootstrapPeer *auditlog.EpochValidator
 	hasRun        bool
+	// accounts is indexed by workstation ID.
+	accounts []account
 }
 
-func newConsortium(t *testing.T, validatorCount int, seed uint64) *consortium {
-	cluster := nodetest.NewClusterWithMembers(t, validatorCount, 1, 1, nodetest.ParameterCount)
+func newConsortium(
+	t *testing.T, validatorCount int, seed uint64, adjustments ...func(*membership.Settings),
+) *consortium {
+	cluster := nodetest.NewClusterWithMembers(t, validatorCount, 1, 1, nodetest.ParameterCount, adjustments...)
 	consortium := &consortium{
 		Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, uint64(validatorCount))),
+		accounts:  make([]account, len(cluster.Workstations)),
 		member:    cluster.Validators[validatorCount],
 		addresses: map[int]string{}, dialed: map[int]map[identity.PublicKey]string{},
 	}
@@ -120,9 +126,18 @@ func takeBackup(validator *nodetest.Validator) *diskCopy {
 
 // runRound takes the workstations of all running hospitals through a published round.
 func (consortium *consortium) runRound() {
-	isStopped := func(workstation *nodetest.Workstation) bool { return workstation.Home.Core == nil }
 	consortium.waitForOpenRound()
-	consortium.RunRound(slices.DeleteFunc(slices.Clone(consortium.Workstations), isStopped)...)
+	workstations := consortium.listServedWorkstations()
+	consortium.CheckIn(workstations...)
+	consortium.Mask(workstations...)
+	consortium.chargeUpdates(workstations)
+	consortium.Upload(workstations...)
+	consortium.RequirePublished(workstations...)
+}
+
+func (consortium *consortium) listServedWorkstations() []*nodetest.Workstation {
+	isStopped := func(workstation *nodetest.Workstation) bool { return workstation.Home.Core == nil }
+	return slices.DeleteFunc(slices.Clone(consortium.Workstations), isStopped)
 }
 
 func (consortium *consortium) waitForOpenRound() {

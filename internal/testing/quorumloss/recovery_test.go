@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -278,8 +279,8 @@ func (recovery *recovery) requireOneLog() {
 	}
 }
 
-func runCase(t *testing.T, validatorCount int, seed uint64) {
-	consortium := newConsortium(t, validatorCount, seed)
+func runCase(t *testing.T, validatorCount int, seed uint64, adjustments ...func(*membership.Settings)) *recovery {
+	consortium := newConsortium(t, validatorCount, seed, adjustments...)
 	loss := consortium.runHistory()
 	recovery := consortium.loseData(loss)
 	recovery.startValidators()
@@ -290,6 +291,7 @@ func runCase(t *testing.T, validatorCount int, seed uint64) {
 	recovery.runRound()
 	recovery.RunFor(5 * time.Second)
 	recovery.requireOneLog()
+	return recovery
 }
 
 func TestQuorumLoss(t *testing.T) {

@@ -21,9 +21,10 @@ const (
 
 // LogCopy is the input of an offline audit.
 type LogCopy struct {
-	Genesis    *membership.Genesis
-	Entries    [][]byte
-	Checkpoint string
+	Genesis     *membership.Genesis
+	Entries     [][]byte
+	Checkpoint  string
+	EpochProofs []auditlog.Proof
 }
 
 // auditValidators waits until all rounds and faults have ended. It ends the run once every honest validator has
@@ -105,7 +106,9 @@ func (actor *actor) auditValidator(target *validator) bool {
 		actor.fail("validator %d serves %d entries, which do not match its checkpoint of size %d",
 			target.index, frontier.Size, head.Size)
 	}
-	actor.result.Log = LogCopy{actor.genesis, actor.history.entries[:head.Size], response.Checkpoint}
+	actor.result.Log = LogCopy{
+		actor.genesis, actor.history.entries[:head.Size], response.Checkpoint, opened.client.trust.ListEpochProofs(),
+	}
 	retained := actor.history.listRetainedArtifacts()
 	for _, digest := range retained {
 		response := opened.call(protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}, nil)

@@ -1,49 +1,169 @@
 package simulation
 
 import (
-	"tavora.example/fedledger/internal/auditlog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
 
+const roundRho = differential.One / 100
+
 // SpendBudget sets privacy=differential, with a budget for all rounds. The updates stay random integers, because the
-// schedule checks the accountant and not the noise.
+// schedule checks the accountants and the roster's variances, and not the sampler.
 func (schedule *Schedule) SpendBudget() {
 	settings := &schedule.Settings
 	settings.Privacy = membership.PrivacyDifferential
 	settings.PrivacyUnit = differential.Workstation
 	settings.ClipNorm = 1
-	settings.RoundRho = differential.One / 100
+	settings.RoundRho = roundRho
 	settings.MaxRho = differential.One
 	settings.NoiseSurvivorFraction = differential.One / 10
 	settings.NormLimit = 0
 	settings.Metrics = ""
+	settings.UpdateBits = membership.GetDefaultSettings(membership.PrivacyExact).UpdateBits
 }
 
-// checkBudget requires that result has charged each round so far in which any validator has released a share.
-func (history *history) checkBudget(result *auditlog.RoundResult) {
-	settings := &history.world.schedule.Settings
-	if !settings.IsDifferential() {
+// drawBudget adds a budget for 1 to 3 rounds, and to some schedules skipped rounds and a rollback.
+func (schedule *Schedule) drawBudget(random *rand.Rand) {
+	schedule.SpendBudget()
+	settings := &schedule.Settings
+	settings.PrivacyUnit = drawElement(random, differential.Workstation, differential.Patient)
+	settings.MaxRho = roundRho * differential.Decimal(1+random.IntN(3))
+	settings.NoiseSurvivorFraction = drawElement[differential.Decimal](random, 10, 50, 85) * differential.One / 100
+	schedule.RollsBackModel = len(schedule.Changes) == 0 && random.IntN(2) == 0
+	faultyIndex := slices.IndexFunc(schedule.Hospitals, func(hospital Hospital) bool { return !hospital.isCorrect() })
+	if faultyIndex < 0 && len(schedule.Changes) == 0 && random.IntN(2) == 0 {
+		schedule.Hospitals[random.IntN(len(schedule.Hospitals))].IsMalicious = true
+	}
+}
+
+// findBudgetChange returns a budget with two more rounds if the ledger or a workstation has none left, or else nil.
+func (history *history) findBudgetChange(overview *governance.Overview) *governance.Change {
+	settings := &overview.Settings
+	spentRho := overview.SpentRho
+	for _, workstation := range history.world.workstations {
+		if workstation.isAlwaysLive {
+			spentRho = max(spentRho, workstation.account.refusedAtRho)
+		}
+	}
+	if !settings.IsBudgetExhaustedAt(spentRho) {
+		return nil
+	}
+	return &governance.Change{Kind: governance.SetSettings, Settings: map[string]string{
+		"privacy": string(settings.Privacy), "privacy_unit": string(settings.PrivacyUnit),
+		"max_rho": (spentRho + 2*roundRho).String(),
+	}}
+}
+
+// budgetAccount is a workstation's accountant, and what an observer expects of it.
+type budgetAccount struct {
+	accountant *submission.Accountant
+	// savedState is what the accountant has synced.
+	savedState []byte
+	// minSpentRho is the cost of the updates that were masked since the last loss of savedState.
+	minSpentRho differential.Decimal
+	// refusedAtRho is the spent budget at the last refusal.
+	refusedAtRho differential.Decimal
+}
+
+// checkOwnBudget reports whether the accountant allows the round. The agent may first restart, or lose its disk.
+func (current *participation) checkOwnBudget(world *world, opening *submission.Opening) bool {
+	if !opening.Settings.IsDifferential() {
+		return true
+	}
+	account := &current.account
+	if world.schedule.Policy != "" && world.random.IntN(3) == 0 {
+		account.accountant = nil
+		world.count("budget: agent restarts")
+		if world.random.IntN(4) == 0 {
+			*account = budgetAccount{}
+			world.count("budget: agent disks lost")
+		}
+	}
+	if account.accountant == nil {
+		save := func(state []byte) error {
+			account.savedState = state
+			return nil
+		}
+		var err error
+		account.accountant, err = submission.NewAccountant(submission.Accounting{Save: save, State: account.savedState})
+		requireNoError(err, "load an accountant")
+	}
+	spentRho := account.accountant.GetBudget(opening).SpentRho
+	expected := max(account.minSpentRho, world.history.rounds[current.round-1].opening.Budget.SpentRho)
+	if spentRho < expected {
+		world.fail("%s has spent_rho=%v in round %d, expected at least %v",
+			current.name, spentRho, current.round, expected)
+	}
+	isAllowed := account.accountant.CheckRound(opening) == nil
+	if isAllowed != (spentRho+roundRho <= opening.Settings.MaxRho) {
+		world.fail("%s has isAllowed=%t with spent_rho=%v and max_rho=%v",
+			current.name, isAllowed, spentRho, opening.Settings.MaxRho)
+	}
+	if !isAllowed {
+		account.refusedAtRho = spentRho
+		delete(current.liveSince, current.round)
+		world.count("budget: rounds refused by an agent's accountant")
+	}
+	return isAllowed
+}
+
+// chargeUpdate follows the masking, as in the public client.
+func (current *participation) chargeUpdate(round *roundHistory, weight model.Weight) {
+	if round.opening.Budget == nil {
+		return
+	}
+	requireNoError(current.account.accountant.ChargeRound(current.opening), "charge a round")
+	current.account.minSpentRho = max(current.account.minSpentRho, round.opening.Budget.SpentRho) + roundRho
+	round.noiseVariances[current.workstation] = weight.NoiseVariance
+}
+
+// checkBudget requires that budget has charged each round so far in which any validator has released a share.
+func (history *history) checkBudget(round *roundHistory, budget *differential.Budget) {
+	if !history.world.schedule.Settings.IsDifferential() {
 		return
 	}
 	var expected differential.Decimal
-	for _, round := range history.rounds {
-		if round.hasReleasedShares {
-			expected += settings.RoundRho
+	for _, earlier := range history.rounds {
+		if earlier.hasReleasedShares {
+			expected += roundRho
 		}
 	}
-	if result.Budget == nil || result.Budget.SpentRho != expected {
-		history.world.fail("round %d ends with the budget %+v, expected spent_rho=%v",
-			result.Round, result.Budget, expected)
+	if budget == nil || budget.SpentRho != expected || budget.SpentRho > budget.MaxRho {
+		history.world.fail("round %d has the budget %+v, expected spent_rho=%v within max_rho",
+			round.opening.Round, budget, expected)
 	}
 	history.world.count("budgets checked")
+	if round.result == nil && budget.SpentRho+roundRho > budget.MaxRho {
+		history.world.count("budget: rounds paused by the ledger")
+	}
 }
 
-func (current *participation) recordNoise(round *roundHistory, weight model.Weight) {
-	if round.noiseVariances == nil {
-		round.noiseVariances = map[*workstation]uint64{}
+// checkNoise requires, before a release, the variance that round_rho needs outside any f hospitals.
+func (history *history) checkNoise(round *roundHistory) {
+	opening := round.opening
+	if opening.Budget == nil {
+		return
 	}
-	round.noiseVariances[current.workstation] = weight.NoiseVariance
-	round.clipScale = current.participation.GetEncoding().ClipScale
+	variancesByHospital := map[string]uint64{}
+	for workstation := range round.credits {
+		variancesByHospital[workstation.home.name] += round.noiseVariances[workstation]
+	}
+	variances := slices.Sorted(maps.Values(variancesByHospital))
+	var variance float64
+	for _, share := range variances[:max(0, len(variances)-identity.GetFaultLimit(round.hospitalCount))] {
+		variance += math.Ldexp(float64(share), -differential.VarianceBits)
+	}
+	sensitivity := math.Ldexp(float64(round.encoding.ClipScale), -differential.ScaleBits)
+	if rho := sensitivity * sensitivity / (2 * variance); !(rho <= roundRho.GetValue()) {
+		history.world.fail("round %d releases a sum with rho=%g, expected at most %v", opening.Round, rho, roundRho)
+	}
 }

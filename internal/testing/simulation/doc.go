@@ -20,6 +20,9 @@
 //   - Governance: One schedule in five adds, removes or re-keys one or two validators, with faults at the epoch
 //     boundary. One in five rotates share keys in every round.
 //
+// With DrawPolicy, budgets run out and votes raise them, hospitals accept late or refuse, agents restart or lose their
+// accountant's file, a cohort changes its sample counts, or real updates outgrow the adaptive limits.
+//
 // A timed fault starts a random delay after a phase or an epoch begins. Faulty validators never become honest.
 // Workstations run the product's failover, in most schedules with shorter timeouts so that gateways race.
 //
@@ -38,6 +41,9 @@
 //   - It releases shares: The close is final and synced, more than m hospitals have credits, and it releases one
 //     share for each workstation.
 //   - It logs: No error, and no honest validator's message is called invalid.
+//   - A round is released: Each credited hospital has accepted the policy. A cohort is complete and has its first
+//     weights. The noise outside any f hospitals gives round_rho, and the ledger has charged each release.
+//   - An agent checks in: Its accountant has charged each of its uploads, and all that the ledger has.
 //   - A workstation gets a receipt: It verifies, is in the log, and equals that of any retry.
 //   - Each second: The stores and the event rate are bounded. While no timed fault is active, no phase lasts over 60
 //     s.

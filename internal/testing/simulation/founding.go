@@ -64,7 +64,9 @@ func (world *world) foundConsortium() {
 	requireNoError(world.genesis.Validate(), "validate the genesis file")
 	world.history = newHistory(world)
 	permanent := slices.DeleteFunc(slices.Clone(world.workstations), func(workstation *workstation) bool {
-		return !schedule.isPermanent(workstation.home.index) || workstation.home.isMember()
+		return !schedule.isPermanent(workstation.home.index) || workstation.home.isMember() ||
+			!members.NewCohortFilter()(workstation.name) ||
+			schedule.hasPolicyVotes() && (!workstation.home.hospital.isCorrect() || workstation.isMalicious())
 	})
 	drawElement(world.random, permanent...).isAlwaysLive = true
 }

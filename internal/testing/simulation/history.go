@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -32,6 +35,19 @@ type history struct {
 	artifacts map[wire.Digest][]byte
 	// optimizerState is the digest of the latest one in artifacts, or zero.
 	optimizerState wire.Digest
+	// acceptedPolicies holds the logged acceptances by hospital, and signedAcceptances all that operators have made.
+	acceptedPolicies  map[string]membership.Policy
+	signedAcceptances []membership.Acceptance
+	// proposedKinds is indexed by proposal ID.
+	proposedKinds map[uint64]governance.Kind
+	// cohortWeights holds the weights of the first release by workstation name.
+	cohortWeights map[string]uint32
+}
+
+// proposalEntry is the part of an auditlog.Proposal that the history reads.
+type proposalEntry struct {
+	Proposal uint64
+	Change   struct{ Kind governance.Kind }
 }
 
 type plainUpdate struct {
@@ -40,6 +56,7 @@ type plainUpdate struct {
 	values      []int32
 	masked      []uint32
 	weight      uint64
+	sampleCount uint32
 }
 
 type roundHistory struct {
@@ -50,11 +67,12 @@ type roundHistory struct {
 	hospitalCount int
 	roster        *auditlog.Roster
 	credits       map[*workstation]bool
-	// raised lists the credited workstations that have masked their update with the weight floor.
-	raised []*workstation
-	// clipScale and noiseVariances are as the workstations have read them from the roster.
-	clipScale      uint64
+	// weights, encoding and noiseVariances are as the workstations have read them from the roster.
+	weights        map[*workstation]uint32
+	encoding       model.Encoding
 	noiseVariances map[*workstation]uint64
+	// clippings holds what the real encoder has reported.
+	clippings map[*workstation]model.Clipping
 	// sum and sampleCount add up the plaintexts of the credited workstations.
 	sum         []int32
 	sampleCount uint64
@@ -70,12 +88,14 @@ type roundHistory struct {
 
 func newHistory(world *world) history {
 	return history{
-		world:       world,
-		committees:  []*identity.Committee{world.genesis.GetCommittee()},
-		updates:     map[wire.Digest]plainUpdate{},
-		batchSums:   map[wire.Digest][]uint32{},
-		batchShards: map[wire.Digest][][]uint32{},
-		artifacts:   map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
+		world:            world,
+		proposedKinds:    map[uint64]governance.Kind{},
+		acceptedPolicies: map[string]membership.Policy{},
+		committees:       []*identity.Committee{world.genesis.GetCommittee()},
+		updates:          map[wire.Digest]plainUpdate{},
+		batchSums:        map[wire.Digest][]uint32{},
+		batchShards:      map[wire.Digest][][]uint32{},
+		artifacts:        map[wire.Digest][]byte{world.genesis.Model: world.initialModel},
 	}
 }
 
@@ -115,8 +135,13 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 	case auditlog.TypeRoundResult:
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
 		history.checkPoisoning()
+	case auditlog.TypeProposal:
+		proposal := parseEntry[proposalEntry](entry)
+		history.proposedKinds[proposal.Proposal] = proposal.Change.Kind
 	case auditlog.TypeDecision:
 		history.recordDecision(parseEntry[auditlog.Decision](entry))
+	case auditlog.TypeAcceptance:
+		history.recordAcceptance(parseEntry[auditlog.Acceptance](entry))
 	case auditlog.TypeVerdict:
 		history.checkVerdict(parseEntry[auditlog.Verdict](entry))
 	case auditlog.TypeInvestigationEnd:
@@ -144,7 +169,10 @@ func (history *history) openRound(opening *auditlog.RoundOpen) {
 	history.rounds = append(history.rounds, &roundHistory{
 		opening: opening, openedAt: world.Elapsed, hospitalCount: len(history.getCurrentCommittee().Keys),
 		credits: map[*workstation]bool{}, sum: make([]int32, world.getUpdateLength()),
+		weights: map[*workstation]uint32{}, noiseVariances: map[*workstation]uint64{},
+		clippings: map[*workstation]model.Clipping{},
 	})
+	history.checkBudget(history.getCurrentRound(), opening.Budget)
 }
 
 // checkAgreedTime requires a time that an honest clock has shown during the round.
@@ -159,7 +187,7 @@ func (history *history) checkContribution(contribution *auditlog.Contribution) {
 	world, round, update := history.world, history.getCurrentRound(), history.updates[contribution.UpdateDigest]
 	switch author := update.workstation; {
 	case author == nil || update.round != contribution.Round || author.name != contribution.Workstation ||
-		author.home.name != contribution.Hospital || author.sampleCount != contribution.SampleCount:
+		author.home.name != contribution.Hospital || update.sampleCount != contribution.SampleCount:
 		world.fail("no workstation made the contribution %+v", contribution)
 	case round.credits[author]:
 		world.fail("%s is credited twice in round %d", author.name, contribution.Round)
@@ -167,9 +195,8 @@ func (history *history) checkContribution(contribution *auditlog.Contribution) {
 		world.fail("%s is credited after the close of round %d", author.name, contribution.Round)
 	}
 	world.count("credits")
-	if update.weight > uint64(contribution.SampleCount) {
-		round.raised = append(round.raised, update.workstation)
-	}
+	history.checkAcceptance(round, contribution.Hospital)
+	history.recordWeight(round, update)
 	round.credits[update.workstation], round.sampleCount = true, round.sampleCount+uint64(contribution.SampleCount)
 	for index, value := range update.values {
 		round.sum[index] += value
@@ -188,7 +215,8 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 			result, len(round.credits), round.sampleCount)
 	}
 	round.result = result
-	history.checkBudget(result)
+	history.checkBudget(round, result.Budget)
+	history.checkRepetition(round)
 	world.checkCloseBound()
 	world.checkCredits(round)
 	if result.Outcome == auditlog.OutcomeFailed {
@@ -221,18 +249,28 @@ func (history *history) checkAccusation(equivocation *auditlog.Equivocation) {
 	}
 }
 
-func (round *roundHistory) getWeight(credited *workstation) uint32 {
-	if slices.Contains(round.raised, credited) {
-		return round.roster.WeightFloor
+// recordWeight requires the sample count within the roster's cap or floor, unless checkCohort requires a frozen weight.
+func (history *history) recordWeight(round *roundHistory, update plainUpdate) {
+	expected := min(update.sampleCount, round.roster.WeightCap)
+	if update.weight > uint64(update.sampleCount) {
+		expected = round.roster.WeightFloor
 	}
-	return min(credited.sampleCount, round.roster.WeightCap)
+	if update.weight != uint64(expected) && history.cohortWeights == nil {
+		history.world.fail("%s has the weight %d, expected %d", update.workstation.name, update.weight, expected)
+	}
+	round.weights[update.workstation] = uint32(update.weight)
 }
+
+// getWeight returns 0 for a workstation without a credit.
+func (round *roundHistory) getWeight(credited *workstation) uint32 { return round.weights[credited] }
 
 func (round *roundHistory) encodeSum() []byte { return field.AsBytes(round.sum) }
 
 // checkAbortRule requires credits in more than m hospitals, without which some update has too few neighbors.
 // It also requires that another honest update of comparable weight hides the heaviest honest one.
 func (history *history) checkAbortRule(round *roundHistory) {
+	history.checkCohort(round)
+	history.checkNoise(round)
 	hospitals := map[string]bool{}
 	var honestWeights []uint32
 	for workstation := range round.credits {
@@ -243,7 +281,8 @@ func (history *history) checkAbortRule(round *roundHistory) {
 		}
 	}
 	slices.Sort(honestWeights)
-	if count := len(honestWeights); count < 2 || honestWeights[count-1] > 32*honestWeights[count-2] {
+	if count := len(honestWeights); count < 2 ||
+		round.opening.Budget == nil && honestWeights[count-1] > 32*honestWeights[count-2] {
 		history.world.fail("shares of round %d are released with honest weights %v", round.opening.Round, honestWeights)
 	}
 	if expected := history.world.schedule.Settings.GetMinNeighborHospitals(round.hospitalCount) +

@@ -10,11 +10,16 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	world := history.world
 	result := round.result
 	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
-	// Simulated workstations report no norm, so the faulty hospitals alone must not move the limit.
+	// Random updates report no norm, so the faulty hospitals alone must not move the limit.
 	encoding := world.schedule.Settings.GetEncoding(nil, round.roster.WorkstationCount)
 	encoding.IsPacked = round.isPacked()
 	encoding.ScaleLimit = round.roster.ScaleLimit
-	encoding.ClipScale = round.clipScale
+	encoding.ClipScale = round.encoding.ClipScale
+	normLimit := encoding.NormLimit
+	if world.schedule.Policy == CaseRepeats {
+		encoding = round.encoding
+		normLimit = world.genesis.Membership.Manifest.GetMaxNormLimit(encoding)
+	}
 	manifest := &world.genesis.Membership.Manifest
 	var budget uint64
 	for workstation := range round.credits {
@@ -27,8 +32,8 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	}
 	test := model.NewNormTest(model.ComputeNorm(round.sum), budget, round.opening.MaskLayerCount)
 	if result.AggregateNorm != test.Norm || result.NormBudget != budget ||
-		result.NormLimit.GetValue() != encoding.NormLimit {
-		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, encoding.NormLimit)
+		result.NormLimit.GetValue() != normLimit {
+		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, normLimit)
 	}
 	current := model.TrainingState{
 		Model: history.artifacts[round.opening.ModelDigest], OptimizerState: history.artifacts[history.optimizerState],

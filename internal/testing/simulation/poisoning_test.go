@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/testing/simulation"
+	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // The schedules' own checks require each due verdict, and allow no other.
@@ -62,7 +63,12 @@ func computeStatement(t *testing.T, log simulation.LogCopy) (*audit.Statement, e
 	genesisFile, formatErr := log.Genesis.Format()
 	genesis, parseErr := audit.ParseGenesis(genesisFile)
 	lines := append(bytes.Join(log.Entries, []byte{'\n'}), '\n')
+	var epochLines []byte
+	for _, proof := range log.EpochProofs {
+		epochLines = append(append(epochLines, canonical.EncodeJSON(proof)...), '\n')
+	}
 	err := errors.Join(formatErr, parseErr,
+		os.WriteFile(filepath.Join(directory, "epochs.jsonl"), epochLines, 0o600),
 		os.WriteFile(filepath.Join(directory, "entries.jsonl"), lines, 0o600),
 		os.WriteFile(filepath.Join(directory, "checkpoint"), []byte(log.Checkpoint), 0o600))
 	if err != nil {

@@ -129,7 +129,8 @@ func (world *world) countSplits() int {
 	}
 	weights := map[string]uint64{}
 	for _, member := range world.workstations {
-		weights[member.home.name] += uint64(max(current.getWeight(member), current.roster.WeightFloor))
+		weight := min(member.sampleCount, current.roster.WeightCap)
+		weights[member.home.name] += uint64(max(weight, current.roster.WeightFloor))
 		if weights[member.home.name]*current.roster.ScaleLimit > layerproof.MaxBatchBudget*current.roster.TotalWeight {
 			return maxSplitCount
 		}

@@ -43,6 +43,8 @@ type Schedule struct {
 	WorkstationStartDelay time.Duration
 	// RollsBackModel restores the first trained model once there is a second. It requires that Changes is empty.
 	RollsBackModel bool
+	// Policy is empty, or the argument of DrawPolicy.
+	Policy PolicyCase
 	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.
 	BurstDistribution Distribution
 	// ShareKeyLifetime is that of core.Config.

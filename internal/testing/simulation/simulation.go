@@ -142,6 +142,11 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 			world.startActor(validator.runRollbackOperator)
 		}
 	}
+	for _, machine := range world.listMachines() {
+		if schedule.hasPolicyVotes() && (machine.site == nil || machine.isMember()) {
+			world.startActor(machine.runPolicyOperator)
+		}
+	}
 	for _, workstation := range world.workstations {
 		world.startActor(workstation.runRounds)
 	}

@@ -90,9 +90,9 @@ func (history *history) findRollbackTarget() (target *auditlog.RoundResult) {
 	return nil
 }
 
-// recordDecision notes an applied rollback, which is the only proposal of a schedule with RollsBackModel.
+// recordDecision notes an applied rollback.
 func (history *history) recordDecision(decision *auditlog.Decision) {
-	if history.world.schedule.RollsBackModel && decision.Outcome == auditlog.OutcomeApplied {
+	if history.proposedKinds[decision.Proposal] == governance.RollBack && decision.Outcome == auditlog.OutcomeApplied {
 		target := history.findRollbackTarget()
 		history.getCurrentRound().restoredModel = target.ModelDigest
 		history.optimizerState = target.OptimizerStateDigest
@@ -133,11 +133,15 @@ func (validator *validator) selectRollbackAction(
 		return nil
 	}
 	for _, proposal := range overview.Proposals {
+		if proposal.Change.Kind != governance.RollBack {
+			continue
+		}
 		if proposal.Outcome == "" && !slices.Contains(proposal.Approvers, validator.name) {
 			return proposal.NewApproval()
 		}
+		isProposer = false
 	}
-	if !isProposer || len(overview.Proposals) > 0 {
+	if !isProposer {
 		return nil
 	}
 	members := &validator.world.genesis.Membership

@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -29,6 +30,7 @@ type workstation struct {
 	sampleCount  uint32
 	secretRandom *rand.Rand
 	failover     *failover.Machine
+	account      budgetAccount
 	// drivers holds the operations in progress.
 	drivers []*operationDriver
 	// previous is the last participation, whose requests a replay repeats.
@@ -42,7 +44,11 @@ type workstation struct {
 // participation is one workstation's state in one round.
 type participation struct {
 	*workstation
-	opening          *protocol.Opening
+	opening    *submission.Opening
+	enrollment *protocol.Enrollment
+	// sampleCount is that of the check-in.
+	sampleCount      uint32
+	normLevels       model.NormLevels
 	round            uint64
 	domain           wire.Domain
 	fault            workstationFault
@@ -63,6 +69,7 @@ type participation struct {
 func (workstation *workstation) isPinned() bool {
 	schedule := workstation.home.world.schedule
 	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && !schedule.RollsBackModel &&
+		!schedule.hasPolicyVotes() &&
 		workstation.home.hospital.hasCorrectGateways() &&
 		workstation.home.hospital.RestartInterval == 0 && !workstation.isMalicious()
 }
@@ -96,11 +103,14 @@ func (workstation *workstation) runRounds(actor *actor) {
 		if round = opening.Domain.Round; round <= actor.history.getLastRound() {
 			current := &participation{
 				workstation: workstation,
+				opening:     opening,
+				enrollment:  response.Enrollment,
+				sampleCount: workstation.sampleCount,
 				round:       round,
 				domain:      opening.Domain,
 				fault:       workstation.drawFault(actor.world),
 			}
-			current.takePart(actor, opening, response.Enrollment)
+			current.takePart(actor)
 			workstation.previous = current
 		}
 	}
@@ -113,20 +123,19 @@ func (workstation *workstation) runRounds(actor *actor) {
 	workstation.isDone = true
 }
 
-func (current *participation) takePart(actor *actor, opening *submission.Opening, enrollment *protocol.Enrollment) {
+func (current *participation) takePart(actor *actor) {
 	actor.count("workstation rounds: " + string(current.fault))
 	if !current.isLive() {
 		delete(current.liveSince, current.round)
 	}
-	if current.fault == workstationAbsent {
+	if current.fault == workstationAbsent || !current.applyPolicy(actor) {
 		return
 	}
-	current.participation, current.checkIn = current.makeCheckIn(opening, enrollment)
-	current.opening = &opening.Opening
+	current.participation, current.checkIn = current.makeCheckIn()
 	if delays := current.home.hospital.CheckInDelays; len(delays) > 0 {
 		actor.sleep(delays[current.id%len(delays)])
 	}
-	current.misbehaveAtCheckIn(actor, opening, enrollment)
+	current.misbehaveAtCheckIn(actor)
 	response := current.requestWithFailover(actor, current.checkIn)
 	if round := actor.history.rounds[current.round-1]; response.Refusal == nil && round.admittedAt == 0 {
 		round.admittedAt = actor.Elapsed
@@ -176,12 +185,10 @@ func (current *participation) waitUntilUpload(caller *actor, lead time.Duration)
 	caller.sleep(max(0, current.uploadEnd-lead-caller.Elapsed))
 }
 
-func (workstation *workstation) makeCheckIn(
-	opening *submission.Opening, enrollment *protocol.Enrollment,
-) (*submission.Participation, protocol.Request) {
-	participation, err := submission.NewParticipation(workstation.trust, workstation.key, opening, *enrollment)
+func (current *participation) makeCheckIn() (*submission.Participation, protocol.Request) {
+	participation, err := submission.NewParticipation(current.trust, current.key, current.opening, *current.enrollment)
 	requireNoError(err, "open a session")
-	request, err := participation.MakeCheckIn(randomReader{workstation.secretRandom}, workstation.sampleCount)
+	request, err := participation.MakeCheckIn(randomReader{current.secretRandom}, current.sampleCount)
 	requireNoError(err, "make a check-in")
 	return participation, request
 }
@@ -199,15 +206,25 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
+	round := actor.history.rounds[current.round-1]
+	var clipping model.Clipping
+	if actor.schedule.Policy == CaseRepeats {
+		clipping = current.encodeStep(actor.world, values, weight)
+		round.clippings[current.workstation] = clipping
+	}
 	current.encodeMetrics(actor.world, values, weight)
-	current.recordNoise(actor.history.rounds[current.round-1], weight)
+	round.encoding = current.participation.GetEncoding()
 	current.plaintext = values
 	buffer := make([]int32, current.participation.GetBufferLength())
 	current.update, err = current.participation.Mask(buffer[:copy(buffer, values)])
 	requireNoError(err, "mask an update")
+	current.update.IsClipped = actor.schedule.Policy == CaseRepeats && clipping.IsClipped()
+	current.normLevels = clipping.Levels
+	current.chargeUpdate(round, weight)
 	current.addGarbage(actor.world, buffer)
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
 		current.workstation, current.round, values, current.update.GetVector(), weight.SampleCount,
+		current.sampleCount,
 	}
 	return true
 }
@@ -217,7 +234,7 @@ func (current *participation) submitUpdate(actor *actor) *protocol.Response {
 	response := current.runWithFailover(actor, operation{
 		round: current.round, exchange: current.uploadUpdate, proveRefusal: proveByResult(current.round),
 		phaseLength:   current.uploadEnd - actor.Elapsed,
-		uploadOpening: current.opening,
+		uploadOpening: &current.opening.Opening,
 	})
 	if response == nil || response.Refusal != nil {
 		if response != nil && current.receipt != "" && response.Refusal.Code == protocol.RefusalInvalid &&
@@ -249,9 +266,11 @@ func (world *world) requireLogged(proof *auditlog.Proof) {
 
 func (current *participation) uploadUpdate(opened *connection) *protocol.Response {
 	isRepeated := opened.attempt != nil && opened.attempt.IsRepeatedUpload()
-	response := opened.call(protocol.Request{
-		Operation: protocol.BeginUpload, Round: current.round, IsRepeated: isRepeated,
-	}, nil)
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: current.round, IsRepeated: isRepeated}
+	if opened.process.getSite() == current.home {
+		request.NormLevels = current.normLevels
+	}
+	response := opened.call(request, nil)
 	if response.Refusal != nil || response.Proof != nil {
 		return response
 	}

@@ -58,16 +58,14 @@ func (current *participation) exchangeElsewhere(world *world, exchange func(*con
 	})
 }
 
-func (current *participation) misbehaveAtCheckIn(
-	actor *actor, opening *submission.Opening, enrollment *protocol.Enrollment,
-) {
+func (current *participation) misbehaveAtCheckIn(actor *actor) {
 	other := current.checkIn
 	switch {
 	case current.fault == workstationSendsBadShares:
-		current.corruptShares(actor.world, opening)
+		current.corruptShares(actor.world, current.opening)
 		return
 	case current.fault == workstationChecksInTwice:
-		_, other = current.makeCheckIn(opening, enrollment)
+		_, other = current.makeCheckIn()
 	case current.fault == workstationReplays && current.previous != nil && current.previous.participation != nil:
 		other = current.previous.checkIn
 		other.Round = current.round
