@@ -101,24 +101,35 @@ func (executor *Executor) createLeadQuery(
 		err = fmt.Errorf("the query evaluates study %d, expected %d", query.EvaluatedStudy, terms.Study)
 	case parent.Settings.IsDifferential() && len(query.Workstations) > 0:
 		err = fmt.Errorf("study %q has privacy=differential, so an exact query needs a quorum", terms.Name)
-	case slices.ContainsFunc(timeoutNames, func(name string) bool { return change.Settings[name] != "" }):
-		err = fmt.Errorf("the query sets one of %q, which needs a quorum", timeoutNames)
 	default:
-		err = cmp.Or(checkParticipantsWithin(plan, parent), checkZeroModel(change))
+		err = cmp.Or(checkParticipantsWithin(plan, parent), checkLeadSettings(change.Settings),
+			terms.CheckDelegated(change.Configuration), checkZeroModel(change))
 	}
 	if err != nil {
 		return nil, err
 	}
 	created := *change
-	created.Settings = parent.Settings.ListValues()
-	maps.DeleteFunc(created.Settings, func(name, _ string) bool { return !slices.Contains(timeoutNames, name) })
+	created.Settings = map[string]string{
+		"check_in_timeout": parent.Settings.CheckInTimeout.String(),
+		"submit_timeout":   parent.Settings.SubmitTimeout.String(),
+	}
 	maps.Copy(created.Settings, change.Settings)
+	created.Configuration, _ = parent.Configuration.MergeChanges(change.Configuration) // It removes no key.
 	study := *parent.GetStudy(terms.Study)
 	study.QueryCount++
 	return executor.createStudy(replaceStudy(parent.GetConsortium(), study), &created)
 }
 
-var timeoutNames = []string{"check_in_timeout", "submit_timeout"}
+// checkLeadSettings leaves the timeouts, and all that the terms of a query do not show, to a quorum.
+func checkLeadSettings(values map[string]string) error {
+	allowed := []string{"privacy", "privacy_unit", "clip_norm", "round_rho", "max_rho", "delta", "training_time"}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if !slices.Contains(allowed, name) {
+			return fmt.Errorf("the query sets %q, expected only %q without a quorum", name, allowed)
+		}
+	}
+	return nil
+}
 
 // maxLeadQueryBytes bounds the file that checkZeroModel hashes on the event loop.
 const maxLeadQueryBytes = 1 << 20

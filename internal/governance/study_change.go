@@ -195,10 +195,10 @@ func (executor *Executor) reviseStudy(previous *membership.Membership, change *C
 	default:
 		err = change.EditRecords(view)
 	}
-	if err != nil {
+	if err := cmp.Or(err, view.ValidateStudy()); err != nil {
 		return view.Study, err
 	}
-	deriveTerms(&view.Study)
+	deriveTerms(view)
 	isRevised := !bytes.Equal(wire.Encode(view.Terms), wire.Encode(previous.Terms))
 	isQuery := previous.GetQuery() != nil || view.GetQuery() != nil
 	switch {
@@ -209,7 +209,7 @@ func (executor *Executor) reviseStudy(previous *membership.Membership, change *C
 	case isRevised:
 		err = executor.issueTerms(view)
 	}
-	return view.Study, cmp.Or(err, view.ValidateStudy(), view.CheckPrecision(previous))
+	return view.Study, cmp.Or(err, view.CheckPrecision(previous))
 }
 
 func (executor *Executor) createStudy(members *membership.Membership, change *Change) (*membership.Membership, error) {
@@ -221,13 +221,10 @@ func (executor *Executor) createStudy(members *membership.Membership, change *Ch
 		Terms:    &membership.Terms{Study: membership.StudyID(len(members.Studies) + 1), Plan: *change.Plan},
 		Settings: settings, Manifest: *change.Manifest, Configuration: change.Configuration,
 	})
-	if settings.Privacy == membership.PrivacyCohort && settings.Cohort == "" {
-		view.Settings.Cohort = view.GetDefaultCohort()
-	}
 	if err := cmp.Or(checkParticipants(view), view.ValidateStudy()); err != nil {
 		return nil, err
 	}
-	deriveTerms(&view.Study)
+	deriveTerms(view)
 	if err := cmp.Or(executor.admitQuery(view), executor.issueTerms(view), view.CheckPrecision(nil)); err != nil {
 		return nil, err
 	}
@@ -266,9 +263,12 @@ func checkParticipants(view *membership.Membership) error {
 }
 
 // deriveTerms copies into the terms, which the caller owns, what they cover of the settings and the model.
-func deriveTerms(study *membership.Study) {
-	study.Terms.Policy = study.Settings.GetPolicy()
-	study.Terms.Manifest = wire.HashBytes(wire.Encode(&study.Manifest))
+func deriveTerms(view *membership.Membership) {
+	if view.Settings.Privacy == membership.PrivacyCohort && view.Settings.Cohort == "" {
+		view.Settings.Cohort = view.GetDefaultCohort()
+	}
+	view.Terms.Policy = view.Settings.GetPolicy()
+	view.Terms.Manifest = wire.HashBytes(wire.Encode(&view.Manifest))
 }
 
 // issueTerms gives the terms of view a new digest, which voids all consents. Those of the participants stay stored,
@@ -280,7 +280,7 @@ func (executor *Executor) issueTerms(view *membership.Membership) error {
 	maps.DeleteFunc(view.Consents, func(name string, _ membership.Consent) bool {
 		return !slices.Contains(view.Terms.Participants, name)
 	})
-	return view.CheckCohort()
+	return cmp.Or(view.ValidateStudy(), view.CheckCohort()) // A default cohort may be too long.
 }
 
 // checkStudiesAfter keeps a change of the consortium from ruining the precision of an active study.

@@ -37,7 +37,7 @@ type Schedule struct {
 	Due DueTime `cbor:",omitzero"`
 	// Backoff is 0 unless the last round that had its whole check_in_timeout aborted for lack of workstations.
 	Backoff membership.Duration `cbor:",omitempty"`
-	// IdleRoundCount is governance.State.IdleRoundCount for the rounds of this study.
+	// IdleRoundCount counts the study's latest rounds that had no check-in or ended for a change.
 	IdleRoundCount uint64 `cbor:",omitempty"`
 }
 
@@ -55,7 +55,7 @@ func (state *State) scheduleStudy(view StudyView) {
 	if isOwnRound {
 		schedule.PreviousRound = state.Domain.Round
 		schedule.IdleRoundCount++
-		if len(state.CheckIns) > 0 {
+		if len(state.CheckIns) > 0 && isUsedUp {
 			schedule.IdleRoundCount = 0
 		}
 	}
@@ -78,7 +78,8 @@ func (state *State) scheduleStudy(view StudyView) {
 func (state *State) wasPreempted() bool {
 	opened := state.Snapshot.UnixMillis
 	window := state.StudyState.Schedule.Due.GetRemaining(opened) + time.Duration(state.Study.Settings.CheckInTimeout)
-	return HasEndedForChange(state.Result.AbortReason) && state.UnixMillis-opened < window.Milliseconds()
+	return state.Snapshot.HasDeferredDeparture ||
+		HasEndedForChange(state.Result.AbortReason) && state.UnixMillis-opened < window.Milliseconds()
 }
 
 func (state *State) computeBackoff() membership.Duration {

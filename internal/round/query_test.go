@@ -1,0 +1,204 @@
+package round_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestQueryHasOneRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		finishRound func(*studyLedger)
+		isEnded     bool
+	}{
+		"published": {func(ledger *studyLedger) { ledger.closeUploads(); ledger.voteForResult() }, true},
+		"failed": {func(ledger *studyLedger) {
+			ledger.closeUploads()
+			ledger.sendNotices(protocol.PayloadFailureNotice)
+		}, true},
+		"possibly closed before a loss": {func(ledger *studyLedger) {
+			ledger.sendNotices(protocol.PayloadFailureNotice)
+		}, true},
+		"without a named workstation": {func(ledger *studyLedger) {
+			requireText(t, "the abort reason", ledger.closeUploads("h3"), "the first that is missing is h3-0")
+		}, false},
+	} {
+		ledger := newStudyLedger(t, 7, 0, 2)
+		ledger.startStudy(newQueryChange("ages", []int{0, 1, 2, 3}, false))
+		ledger.sealFullRoster()
+		requireEqual(t, "the roster's size", len(ledger.Roster.Members), 4)
+		test.finishRound(ledger)
+		requireEqual(t, "IsEnded after a round that is "+name, ledger.getStudy(1).Membership.IsEnded, test.isEnded)
+	}
+}
+
+func TestQueryWaitsForEachParticipantsAnswer(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.applyChange(newQueryChange("ages", []int{0, 1, 2, 3}, true))
+	ledger.joinStudy(1, 0, 1, 2)
+	ledger.endForChange()
+	requireEqual(t, "the open study", ledger.Study.GetID(), 0)
+	ledger.leaveStudy(1, 3)
+	ledger.endForChange()
+	ledger.publishRound(1)
+}
+
+func TestInvalidQueriesAreRefused(t *testing.T) {
+	type change = governance.Change
+	for expected, edit := range map[string]func(*change){
+		"":                           func(*change) {},
+		"expected 1 for a query":     func(query *change) { query.Plan.RoundLimit = 2 },
+		"names 0 workstations":       func(query *change) { query.Plan.Query.Workstations = nil },
+		"privacy=differential and":   func(query *change) { query.Settings = newDifferentialSettings(1) },
+		"definition's size":          func(query *change) { query.Plan.Query.Definition = nil },
+		"no workstation of":          func(query *change) { query.Plan.Query.Workstations[1] = "h0-1" },
+		"retains no model":           func(query *change) { query.Plan.Query.EvaluatedModel = wire.Digest{1} },
+		"expected only participants": func(query *change) { query.Plan.Participants = listHospitals(0, 1, 2) },
+		"tensors of a query are summed": func(query *change) {
+			study := newStudyChange("study", lungHospitals, nil)
+			query.Manifest, query.ManifestDigest = study.Manifest, study.ManifestDigest
+		},
+	} {
+		query := newQueryChange("ages", []int{0, 1, 2, 3}, false)
+		edit(&query)
+		newStudyLedger(t, 7, 0, 2).requireOutcome(0, newProposal(query), expected)
+	}
+	ledger := newStudyLedger(t, 7, 0, 2)
+	query := newQueryChange("ages", []int{0, 1, 2, 3}, false)
+	query.Plan.Query.Definition = make([]byte, membership.MaxQueryDefinitionBytes)
+	ledger.applyChange(query)
+	smaller := newQueryChange("ages", []int{0, 1, 2}, false).Plan
+	ledger.requireOutcome(0, newProposal(change{Kind: governance.SetTerms, Study: 1, Plan: smaller}), "are final")
+}
+
+func TestCohortsOfExactQueriesAreIdenticalOrDisjoint(t *testing.T) {
+	const overlap = "could expose a hospital"
+	otherWorkstations := newQueryChange("second", []int{0, 1, 2}, false)
+	otherWorkstations.Plan.Query.Workstations = []string{"h0-1", "h1-1", "h2-1"}
+	subset := newQueryChange("second", []int{0, 1, 2}, false)
+	end := governance.Change{Kind: governance.EndStudy, Study: 1}
+	publish := func(ledger *studyLedger) { ledger.publishRound(1) }
+	for name, test := range map[string]struct {
+		finishFirst func(*studyLedger)
+		second      governance.Change
+		expected    string
+	}{
+		"identical":            {publish, newQueryChange("second", []int{3, 2, 1, 0}, false), ""},
+		"disjoint":             {publish, newQueryChange("second", []int{4, 5, 6}, false), ""},
+		"differential":         {publish, newQueryChange("second", []int{0, 1, 2}, true), ""},
+		"subset":               {publish, subset, overlap},
+		"superset":             {publish, newQueryChange("second", []int{0, 1, 2, 3, 4}, false), overlap},
+		"other workstations":   {publish, otherWorkstations, overlap},
+		"first is active":      {func(*studyLedger) {}, subset, overlap},
+		"first has no release": {func(ledger *studyLedger) { ledger.applyChange(end) }, subset, ""},
+		"first is deleted": {func(ledger *studyLedger) {
+			publish(ledger)
+			ledger.applyChange(governance.Change{Kind: governance.DeleteStudy, Study: 1})
+		}, subset, overlap},
+		"the lead ends the first during its release": {func(ledger *studyLedger) {
+			ledger.requireOutcome(0, governance.Action{Lead: &end}, "")
+			publish(ledger)
+		}, subset, overlap},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledger := newStudyLedger(t, 7, 0, 2)
+			ledger.startStudy(newQueryChange("first", []int{0, 1, 2, 3}, false))
+			test.finishFirst(ledger)
+			ledger.requireOutcome(0, newProposal(test.second), test.expected)
+		})
+	}
+}
+
+func TestOverlapIsCheckedAgainWhenAQueryGetsItsQuorum(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 2)
+	second := ledger.requireOutcome(1, newProposal(newQueryChange("second", []int{0, 1, 2}, false)), "").Proposal
+	ledger.startStudy(newQueryChange("first", []int{0, 1, 2, 3}, false))
+	ledger.approveProposal(second)
+	ledger.publishRound(1)
+	requireText(t, "the reason", findLast[auditlog.Decision](ledger, "decision").Reason, "could expose a hospital")
+}
+
+func newLeadQuery(name string, isDifferential bool) governance.Change {
+	query := newQueryChange(name, lungHospitals, isDifferential)
+	query.Study = 1
+	return query
+}
+
+func TestLeadCreatesOnlyQueriesWithinItsTerms(t *testing.T) {
+	type change = governance.Change
+	for expected, edit := range map[string]func(*studyLedger, *change){
+		"":                           func(*studyLedger, *change) {},
+		"creates only queries":       func(_ *studyLedger, query *change) { query.Plan.Query = nil },
+		`has lead "h1"`:              func(_ *studyLedger, query *change) { query.Plan.Lead = "h1" },
+		`"h2" has not joined`:        func(_ *studyLedger, query *change) { query.Plan.Participants[1] = "h2" },
+		`"h1" has not joined`:        func(ledger *studyLedger, _ *change) { ledger.leaveStudy(1, 1) },
+		"file of zeros":              func(ledger *studyLedger, query *change) { query.Model = ledger.Snapshot.Model },
+		`sets "submit_timeout"`:      func(_ *studyLedger, query *change) { query.Settings["submit_timeout"] = "100h" },
+		"do not delegate":            func(_ *studyLedger, query *change) { query.Configuration = values{"site": "h1"} },
+		"exact query needs a quorum": func(_ *studyLedger, query *change) { *query = newLeadQuery("ages", false) },
+		"evaluates study 0": func(ledger *studyLedger, query *change) {
+			query.Plan.Query.EvaluatedModel = ledger.Snapshot.Model
+		},
+		"has trainer": func(ledger *studyLedger, query *change) {
+			query.Plan.Trainer = ledger.Snapshot.Model
+			query.Plan.TrainerSizeBytes = 1000
+		},
+		"the most that the terms": func(ledger *studyLedger, _ *change) {
+			ledger.applyLeadChange(newLeadQuery("first", true))
+			ledger.applyLeadChange(newLeadQuery("second", true))
+		},
+	} {
+		ledger := newLungLedger(t, newDifferentialSettings(3))
+		query := newLeadQuery("ages", true)
+		edit(ledger, &query)
+		ledger.requireOutcome(0, governance.Action{Lead: &query}, expected)
+	}
+}
+
+func TestLeadCannotCreateOverlappingQueriesInOneRound(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.startStudy(newStudyChange("lung", []int{0, 1, 2, 3}, newExactSettings()))
+	for _, query := range []governance.Change{
+		newQueryChange("all", []int{0, 1, 2, 3}, false), newQueryChange("fewer", []int{0, 1, 2}, false),
+	} {
+		query.Study = 1
+		ledger.requireOutcome(0, governance.Action{Lead: &query}, "")
+	}
+	ledger.endForChange()
+	requireText(t, "the reason", findLast[auditlog.LeadChange](ledger, "lead_change").Reason, "could expose a hospital")
+	requireEqual(t, "the number of studies", len(ledger.Membership.Studies), 2)
+	requireEqual(t, "the query's configuration", ledger.getStudy(2).Membership.Configuration["epochs"], "1")
+}
+
+func TestEvaluatedModelIsRetainedAndReachesOnlyItsStudysHospitals(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.startStudy(newStudyChange("lung", []int{0, 1, 2, 3}, values{"privacy": "exact", "retained_rounds": "2"}))
+	ledger.publishRound(1)
+	evaluated := ledger.StudyState.Model
+	newEvaluation := func(hospitals ...int) governance.Change {
+		query := newQueryChange("auroc", hospitals, true)
+		query.Plan.Query.EvaluatedStudy = 1
+		query.Plan.Query.EvaluatedModel = evaluated
+		return query
+	}
+	ledger.requireOutcome(0, newProposal(newEvaluation(0, 1, 4)), `"h4" has not joined study "lung"`)
+	ledger.applyChange(newEvaluation(0, 1, 3))
+	ledger.leaveStudy(1, 3)
+	ledger.requireOutcome(3, ledger.signConsent(3, ledger.newConsent(3, 2)), "has not joined")
+	for _, isRetained := range []bool{true, false} {
+		for range 5 {
+			ledger.advanceTime(time.Second)
+			ledger.publishRound(1)
+		}
+		requireEqual(t, "the retention", slices.Contains(ledger.Snapshot.ListStudyArtifacts(1), evaluated), isRetained)
+		if isRetained {
+			ledger.applyLeadChange(governance.Change{Kind: governance.EndStudy, Study: 2})
+		}
+	}
+}
