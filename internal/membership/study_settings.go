@@ -54,6 +54,9 @@ func NewStudySettings(consortium *Settings, manifest *model.Manifest, values map
 	settings.copySharedSettings(consortium)
 	settings.RoundPeriod = 0
 	settings.RetainedRounds = consortium.RetainedRounds
+	settings.MinSurvivorFraction = consortium.MinSurvivorFraction
+	settings.MaskLayerCount = consortium.MaskLayerCount
+	settings.InvestigationInterval = consortium.InvestigationInterval
 	settings.CheckInTimeout = consortium.CheckInTimeout
 	settings.SubmitTimeout = consortium.SubmitTimeout
 	var trainingTime Duration

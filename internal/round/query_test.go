@@ -189,6 +189,7 @@ func TestEvaluatedModelIsRetainedAndReachesOnlyItsStudysHospitals(t *testing.T) 
 	}
 	ledger.requireOutcome(0, newProposal(newEvaluation(0, 1, 4)), `"h4" has not joined study "lung"`)
 	ledger.applyChange(newEvaluation(0, 1, 3))
+	ledger.joinStudy(2, 0)
 	ledger.leaveStudy(1, 3)
 	ledger.requireOutcome(3, ledger.signConsent(3, ledger.newConsent(3, 2)), "has not joined")
 	for _, isRetained := range []bool{true, false} {

@@ -370,6 +370,16 @@ func TestSharedSettingsFollowTheConsortium(t *testing.T) {
 	ledger.requireOutcome(0, newProposal(change), "setting of the consortium")
 }
 
+func TestNewStudyIsAsStrictAsTheConsortium(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 1, 1)
+	strict := values{"mask_layer_count": "2", "investigation_interval": "3", "min_survivor_fraction": "0.5"}
+	ledger.applyChange(governance.Change{Kind: governance.SetSettings, Settings: strict})
+	ledger.startStudy(newStudyChange("lung", lungHospitals, newExactSettings()))
+	for name, expected := range strict {
+		requireEqual(t, name, ledger.getStudy(1).Membership.Settings.ListValues()[name], expected)
+	}
+}
+
 func TestProposalHasAReasonOldValuesAndRejections(t *testing.T) {
 	ledger := newLungLedger(t, newExactSettings())
 	action := newProposal(governance.Change{
@@ -389,7 +399,7 @@ func TestProposalHasAReasonOldValuesAndRejections(t *testing.T) {
 	ledger.requireOutcome(1, rejection, "")
 	requireEqual(t, "the log's size after a repetition", len(ledger.entries), entryCount)
 	requireEqual(t, "the rejection's reason", findLast[auditlog.Rejection](ledger, "rejection").Rationale, "Too slow")
-	proposal := governance.FindProposal(ledger.Governance.GetOverview("h1", 0).Proposals, id)
+	proposal := governance.FindProposal(ledger.Governance.GetOverview("h1", 1, 0).Proposals, id)
 	requireEqual(t, "the overview", fmt.Sprint(proposal.Rejecters, proposal.CurrentValues), "[h1] map[epochs:1 warmup:]")
 
 	ledger.approveProposal(id)
