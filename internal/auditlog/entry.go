@@ -82,6 +82,8 @@ type RoundOpen struct {
 	Task          uint64                   `json:"task,omitempty"`
 	TermsDigest   wire.Digest              `json:"terms_digest,omitzero"`
 	Configuration membership.Configuration `json:"configuration,omitempty"`
+	// PublicDigest is that of the protocol.Opening with IsPublic.
+	PublicDigest wire.Digest `json:"public_digest,omitzero"`
 }
 
 // RoundStudy names the study of a round, and that study's previous round. Study 0 states the latter only once the

@@ -76,6 +76,20 @@ func (access *Access) IsOwnHospital(key identity.PublicKey) bool {
 	return access.GetHospital(key) == access.GetHospital(access.Self)
 }
 
+// MayReadStudy is the rule for all that a study has beyond the log: its openings, rosters, tasks and artifacts. It admits
+// the workstations that have joined, and the gateways of their hospitals. study is nil if it does not exist.
+func (access *Access) MayReadStudy(key identity.PublicKey, study *membership.Study) bool {
+	if study == nil || study.GetID() == 0 {
+		return study != nil
+	}
+	context := access.Context
+	if id, isWorkstation := context.Directory.FindWorkstation(key); isWorkstation {
+		return context.Membership.SubstituteStudy(study).HasJoinedWith(&context.Membership.Workstations[id])
+	}
+	gateway, isGateway := context.FindGateway(key)
+	return isGateway && study.IsJoinedBy(&context.Membership.Hospitals[gateway.GetHospital()])
+}
+
 // FindMember returns the member hospital whose own key is key.
 func (access *Access) FindMember(key identity.PublicKey) (hospital identity.HospitalIndex, isFound bool) {
 	gateway, isGateway := access.Context.FindGateway(key)

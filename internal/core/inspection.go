@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 )
 
 // LogReader is the part of a logstore.Log that monitoring reads.
@@ -22,6 +23,8 @@ type Inspection struct {
 	Status *protocol.Status
 	// Membership is that of the round in progress. It is immutable.
 	Membership *membership.Membership
+	// Snapshot has all studies. It is immutable, and nil at a light gateway.
+	Snapshot *round.Snapshot
 	// Deadline is the local deadline of the phase. It is zero while no timer runs.
 	Deadline time.Time
 	Log      LogReader

@@ -31,7 +31,7 @@ func (light *Node) updateAddresses() {
 	if !slices.ContainsFunc(committee.Keys, isAhead) {
 		return
 	}
-	if fetched := light.reader.readOpening(known.Round + 1); fetched != nil {
+	if fetched := light.reader.readOpening(known.Round+1, 0); fetched != nil {
 		light.laterOpening = &fetched.value.(*submission.Opening).Opening
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/transfer"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // readerSource answers one request from the validators' answers, of which it copies only the verified fields.
@@ -61,8 +61,6 @@ func (source readerSource) IsCatchingUp() bool {
 
 func (source readerSource) GetStatus() *protocol.Status { return source.light.GetStatus() }
 
-func (source readerSource) GetModel() wire.Digest { return source.light.roles.view.Opening.Model }
-
 func (source readerSource) GetPosition() (uint64, protocol.Phase) { return source.light.getPosition() }
 
 func (source readerSource) GetGateway() (gateway.Progress, *gateway.Gateway) {
@@ -78,7 +76,7 @@ func (source readerSource) respond(response protocol.Response) {
 	source.request.Respond(source.addEpochs(response))
 }
 
-func (source readerSource) AnswerOpening() {
+func (source readerSource) AnswerOpening(isPublic bool) {
 	light := source.light
 	request := source.request
 	view := light.roles.view
@@ -92,7 +90,11 @@ func (source readerSource) AnswerOpening() {
 	if latestRound < request.Round {
 		return
 	}
-	fetched := light.roles.opening
+	opening := light.roles.opening
+	if isPublic && view.Opening.Terms != nil {
+		opening = light.reader.readOpening(view.Domain.Round, 0)
+	}
+	fetched := opening
 	if len(request.KnownSizes) > 0 {
 		fetched = light.reader.readPrefixes(latestRound, request.KnownSizes)
 	}
@@ -100,8 +102,11 @@ func (source readerSource) AnswerOpening() {
 	if fetched == nil || latestRound != view.Domain.Round || view.Domain.Epoch != light.trust.verifier.GetEpoch() {
 		return
 	}
+	if opening == nil || opening.value.(*submission.Opening).Domain != view.Domain {
+		return
+	}
 	response := protocol.Response{
-		Opening: light.roles.opening.Opening, Proof: fetched.Proof, Prefixes: fetched.Prefixes, Phase: view.Phase,
+		Opening: opening.Opening, Proof: fetched.Proof, Prefixes: fetched.Prefixes, Phase: view.Phase,
 		Enrollment: request.FindEnrollment(),
 	}
 	gateway.AddOpeningTimes(&response, view.Context, light.Host, light.peers)
@@ -201,14 +206,41 @@ func (source readerSource) AnswerEntries() {
 }
 
 func (source readerSource) AnswerModelList() {
-	if fetched := source.light.reader.readModels(source.request.Round); fetched != nil {
+	if fetched := source.light.reader.readModels(source.request.Study, source.request.Round); fetched != nil {
 		source.respond(protocol.Response{Refusal: fetched.Refusal, Models: fetched.Models})
 	}
+}
+
+// checkArtifactIsRetained reports whether the requested study retains the requested artifact. The validators give the
+// process those of all studies of the hospital, and the client may have joined only some.
+func (source readerSource) checkArtifactIsRetained() bool {
+	light := source.light
+	request := source.request
+	if len(light.studies.references) == 0 {
+		return true
+	}
+	key := studyArtifact{request.Study, *request.Digest}
+	if _, isKnown := light.downloads.requestTimes[key]; !isKnown && !source.findStudy().namesArtifact(key.digest) {
+		check := protocol.Request{Operation: protocol.CheckArtifact, Study: key.study, Digest: request.Digest}
+		fetched := light.reader.readAgreed(check)
+		if fetched == nil {
+			return false
+		}
+		if fetched.Refusal != nil {
+			request.Respond(&protocol.Response{Refusal: fetched.Refusal})
+			return false
+		}
+	}
+	light.downloads.requestTimes[key] = light.Host.Now()
+	return true
 }
 
 func (source readerSource) FindArtifact() session.ArtifactReader {
 	light := source.light
 	digest := *source.request.Digest
+	if !source.checkArtifactIsRetained() {
+		return nil
+	}
 	if light.models.Has(digest) {
 		return light.models
 	}

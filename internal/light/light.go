@@ -42,6 +42,7 @@ type Node struct {
 	reader    *reader
 	models    *modelCache
 	downloads *downloads
+	studies   studyTracker
 	updates   *host.Debouncer
 	history   history
 	rollback  rollbackDetector
@@ -102,6 +103,7 @@ func (light *Node) Start() error {
 	light.reader = newReader(light)
 	light.models = newModelCache(light)
 	light.downloads = newDownloads(light)
+	light.studies = studyTracker{light: light, tasks: map[membership.StudyID]*answer{}}
 	light.InitialModel = nil
 	light.updateAccess()
 	light.updates.Request(0)
@@ -123,10 +125,10 @@ func (light *Node) update() {
 		light.updateSlowLink()
 	}
 	light.sessions.AnswerRequests()
-	light.reader.update()
 	if light.roles != nil {
-		light.downloads.update(light.roles.view.Opening)
+		light.downloads.update(light.studies.listStudies())
 	}
+	light.reader.update()
 	light.sendHeartbeats()
 	if light.ReportReadiness != nil {
 		light.ReportReadiness(light.IsReady())
@@ -146,7 +148,13 @@ func (light *Node) updateRound() {
 	roundNumber, _ := light.getPosition()
 	light.claimedRound = light.follower.getClaimedRound()
 	if light.claimedRound > roundNumber && light.trust.conflict == nil {
-		if fetched := light.reader.readOpening(light.claimedRound); fetched != nil {
+		// Until the first event names a joined study, the process reads the opening that everybody gets. That one also
+		// tells a replaced gateway, which gets no events, of its successor.
+		var study membership.StudyID
+		if first := light.follower.findEvent(light.claimedRound, 0); first != nil {
+			study = first.Study
+		}
+		if fetched := light.reader.readOpening(light.claimedRound, study); fetched != nil {
 			light.enterRound(fetched)
 		}
 	}
@@ -173,13 +181,17 @@ func (light *Node) enterRound(fetched *answer) {
 	}
 	light.exclusion = nil
 	first := light.follower.findEvent(opening.Domain.Round, 0)
-	if first == nil || first.Enrollment == nil || !light.trust.isConfirmed() {
+	if first == nil || first.Enrollment == nil || first.Study != opening.GetStudyID() || !light.trust.isConfirmed() {
 		return
 	}
 	// The saved round is evidence, which a restarted gateway must not replace with an earlier one.
 	if opening.Domain.Round < light.context.Domain.Round {
 		return
 	}
+	followedRound, _ := light.getPosition()
+	light.studies.enterRound(&opening.Opening, first, followedRound > 0 && followedRound+1 == opening.Domain.Round)
+	// The reader has verified the entry.
+	entry, _ := auditlog.ParseEntry[auditlog.RoundOpen]([]byte(fetched.Proof.Entry), auditlog.TypeRoundOpen)
 	if light.roles != nil {
 		light.roles.closeGateway()
 		light.roles.relays.Close()
@@ -188,7 +200,8 @@ func (light *Node) enterRound(fetched *answer) {
 	self := identity.GatewayIndex(index)
 	view := round.NewHospitalView(&opening.Opening, self.GetHospital(), first.Enrollment)
 	light.roles = &roles{
-		light: light, self: self, opening: fetched, view: view, eventCount: 1, audit: light.newEventAudit(view, first),
+		light: light, self: self, opening: fetched, study: entry.Study, view: view, eventCount: 1,
+		audit: light.newEventAudit(view, first),
 		relays: relay.NewSender(relay.Config{
 			Host: light.Host, TimeoutFactor: light.TimeoutFactor, Round: view.Context,
 			IsReachable: light.peers.IsReachable, Self: self,
@@ -197,7 +210,7 @@ func (light *Node) enterRound(fetched *answer) {
 	light.addressSearch.former = light.listFormerAddresses(auditlog.ListEpochValidators(opening.Hospitals))
 	light.context = view.Context
 	light.access = nil
-	light.history.beginRound(light.Host.Now(), view, light.endedView)
+	light.history.beginRound(light.Host.Now(), entry.Study, view, light.endedView)
 	light.history.log.addEntry(view.Domain.Round, fetched.Proof)
 	light.models.retained = nil // The first update of the round drops what the last one has left.
 	light.rollback = rollbackDetector{light: light, checkpoint: fetched.Proof.GetCheckpoint()}

@@ -10,8 +10,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// modelCache holds the round's model, what leads to it, and each other artifact that a client has asked for during the
-// round.
+// modelCache holds the model of each joined study, what leads to it, and each other artifact that a client has
+// asked for during the round.
 type modelCache struct {
 	*artifact.Cache
 	light *Node
@@ -116,7 +116,7 @@ func (cache *modelCache) Retain(retained []wire.Digest) {
 		cache.Cache.Retain(retained)
 	}
 	for _, digest := range retained {
-		if cache.unwritten[digest] != nil && !cache.light.roles.view.Opening.IsAggregate(digest) {
+		if cache.unwritten[digest] != nil && !cache.light.downloads.isStepAggregate(digest) {
 			cache.writeToDisk(digest)
 		}
 	}

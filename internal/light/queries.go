@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -15,18 +16,25 @@ import (
 // The process shares an answer among its workstations, which may have no other gateway. So each query here verifies at
 // least what a workstation does, or is single-use.
 
-// readOpening reads the opening of a round of at least minRound. The value is a *submission.Opening.
-func (reader *reader) readOpening(minRound uint64) *answer {
-	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound}
+// readOpening reads the opening of a round of at least minRound, which is the public one unless the round is of study.
+// The value is a *submission.Opening.
+func (reader *reader) readOpening(minRound uint64, study membership.StudyID) *answer {
+	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound, Study: study, IsAnyStudy: true}
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
 		response.Prefixes = nil
-		return trust.VerifyOpening(response, minRound)
+		opening, err := trust.VerifyOpening(response, minRound)
+		if err == nil && opening.GetStudyID() != study && (opening.Domain.Round == minRound || opening.Terms != nil) {
+			err = fmt.Errorf("the opening is of study %d, expected %d", opening.GetStudyID(), study)
+		}
+		return opening, err
 	})
 }
 
 // readPrefixes reads the proof of the opening of the latest round, roundNumber, with the prefixes of knownSizes.
 func (reader *reader) readPrefixes(roundNumber uint64, knownSizes []int64) *answer {
-	request := protocol.Request{Operation: protocol.GetOpening, Round: roundNumber, KnownSizes: knownSizes}
+	request := protocol.Request{
+		Operation: protocol.GetOpening, Round: roundNumber, KnownSizes: knownSizes, IsAnyStudy: true,
+	}
 	return reader.readShared(request, func(trust *submission.Trust, response *protocol.Response) (any, error) {
 		entry, err := verifyEntry[auditlog.Header](trust, response.Proof, auditlog.TypeRoundOpen, roundNumber)
 		if err != nil {
@@ -221,14 +229,19 @@ func verifyCheckpoint(verifier *auditlog.Verifier, response *protocol.Response) 
 	return err
 }
 
-func (reader *reader) readModels(firstRound uint64) *answer {
-	request := protocol.Request{Operation: protocol.ListModels, Round: firstRound}
+func (reader *reader) readModels(study membership.StudyID, firstRound uint64) *answer {
+	request := protocol.Request{Operation: protocol.ListModels, Study: study, Round: firstRound}
 	return reader.readOnce(request, func(_ *submission.Trust, response *protocol.Response) (any, error) {
 		for index := range response.Models {
 			response.Models[index].IsStored = true // Any validator that has the file can supply it.
 		}
 		return nil, errUnproven
 	})
+}
+
+// readAgreed reads a single-use answer that has no proof, and on which f+1 validators agree.
+func (reader *reader) readAgreed(request protocol.Request) *answer {
+	return reader.readOnce(request, func(*submission.Trust, *protocol.Response) (any, error) { return nil, errUnproven })
 }
 
 // readOnce reads a single-use answer, or a refusal on which f+1 validators agree.

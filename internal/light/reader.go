@@ -49,6 +49,8 @@ type query struct {
 type answer struct {
 	protocol.Response
 	value any
+	// epoch is the known one of the query.
+	epoch uint64
 }
 
 // reader fetches the answers to queries. Its callers repeat a read at each update for as long as they
@@ -191,7 +193,7 @@ func (reader *reader) handleAnswer(from identity.PublicKey, received *protocol.Q
 	}
 	asked.isChecking[from] = true
 	verifier, verify := light.trust.verifier, asked.verify
-	checked := &answer{Response: received.Response}
+	checked := &answer{Response: received.Response, epoch: asked.Request.KnownEpoch}
 	*checked.SelectBody(asked.Request.Operation) = body
 	light.Host.Go(func() func() {
 		verified := submission.NewTrustFromVerifier(verifier, nil)

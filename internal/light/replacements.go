@@ -26,7 +26,7 @@ type replacementTracker struct {
 // addResult takes the log entries of the round of result, which begin with its opening.
 func (tracker *replacementTracker) addResult(entries [][]byte, result *auditlog.RoundResult) {
 	opening, err := auditlog.ParseEntry[auditlog.RoundOpen](entries[0], auditlog.TypeRoundOpen)
-	if err == nil && opening.ModelDigest == result.ModelDigest {
+	if err == nil && result.Study == 0 && opening.ModelDigest == result.ModelDigest {
 		tracker.unchecked = appendRecent(tracker.unchecked, result)
 		tracker.answeredAt = time.Time{}
 	}
@@ -49,7 +49,7 @@ func (tracker *replacementTracker) checkRounds(light *Node) {
 	for _, result := range tracker.unchecked {
 		firstRound = min(firstRound, result.Round)
 	}
-	fetched := light.reader.readModels(firstRound)
+	fetched := light.reader.readModels(0, firstRound)
 	if fetched == nil {
 		return
 	}

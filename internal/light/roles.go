@@ -5,6 +5,7 @@ import (
 	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/core/relay"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
@@ -14,6 +15,8 @@ type roles struct {
 	light   *Node
 	self    identity.GatewayIndex
 	opening *answer
+	// study is that of the round. The opening is the public one if the hospital has not joined it.
+	study membership.StudyID
 	// view has applied the first eventCount events.
 	view       *round.HospitalView
 	eventCount uint64
@@ -53,6 +56,9 @@ func (roles *roles) closeGateway() {
 
 func (roles *roles) update() {
 	view := roles.view
+	if view.Opening.IsPublic {
+		return
+	}
 	if view.Phase == protocol.PhaseSubmit && view.Roster == nil {
 		fetched := roles.light.reader.readRoster(view.Opening)
 		if fetched == nil {

@@ -33,7 +33,7 @@ func newHistory() history {
 }
 
 // beginRound starts the record of view. ended is the view of the previous record, or nil.
-func (history *history) beginRound(now time.Time, view, ended *round.HospitalView) {
+func (history *history) beginRound(now time.Time, study membership.StudyID, view, ended *round.HospitalView) {
 	if ended != nil {
 		last := &history.rounds[len(history.rounds)-1]
 		last.ClosedAt = cmp.Or(last.ClosedAt, now)
@@ -41,7 +41,7 @@ func (history *history) beginRound(now time.Time, view, ended *round.HospitalVie
 	}
 	history.participations.SetCurrentRound(view.Domain.Round)
 	history.rounds = append(history.rounds[max(0, len(history.rounds)+1-retainedRoundCount):], protocol.RoundStatistics{
-		Round: view.Domain.Round, OpenedAt: now, EligibleCount: view.CountExpected(view.Hospital),
+		Round: view.Domain.Round, Study: study, OpenedAt: now, EligibleCount: view.CountExpected(view.Hospital),
 	})
 }
 
@@ -62,7 +62,8 @@ func (history *history) update(light *Node) {
 	}
 	for index := range len(history.rounds) - 1 {
 		ended := &history.rounds[index]
-		if ended.Outcome == "" {
+		// The result of a round of a study without own workstations is worth no query.
+		if ended.Outcome == "" && (ended.Study == 0 || ended.EligibleCount > 0) {
 			if fetched := light.reader.readResult(ended.Round); fetched != nil {
 				result := fetched.value.(*auditlog.RoundResult)
 				ended.Outcome = result.Outcome
@@ -98,7 +99,7 @@ func (light *Node) hasStandby() bool {
 		roles.view.Membership.Hospitals[roles.view.Hospital].Standby.IsEnrolled()
 }
 
-func newParticipation(view *round.HospitalView) statistics.Participation {
+func newParticipation(view *round.HospitalView, study membership.StudyID) statistics.Participation {
 	states := make([]statistics.WorkstationState, len(view.Membership.Workstations))
 	for id := range uint32(len(states)) {
 		isAdmitted := view.HasCompleted(protocol.PhaseCheckIn, id)
@@ -115,7 +116,9 @@ func newParticipation(view *round.HospitalView) statistics.Participation {
 			states[id] = statistics.StateSuspended
 		}
 	}
-	return statistics.Participation{Round: view.Domain.Round, IsIdle: view.Membership.IsPaused, States: states}
+	return statistics.Participation{
+		Round: view.Domain.Round, Study: study, IsIdle: view.Membership.IsPaused, States: states,
+	}
 }
 
 // HandlePeerRejection records that the validator with key, which is authenticated, has refused this gateway's key.
@@ -141,6 +144,9 @@ func (light *Node) GetStatus() *protocol.Status {
 	if light.roles != nil {
 		status.Transfers = append(light.roles.gateway.ListTransfers(), light.downloads.ListTransfers()...)
 		opening := light.roles.view.Opening
+		if opening.Terms != nil {
+			status.Study = opening.Terms.Name
+		}
 		status.PrivacyBudget = opening.Settings.GetBudget(opening.SpentRho)
 	}
 	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {
@@ -183,7 +189,7 @@ func (light *Node) Inspect() *core.Inspection {
 		// Monitoring describes the last one.
 		inspection.Status.Rounds = []protocol.RoundStatistics{{OpenedAt: inspection.Status.Time}}
 	} else {
-		inspection.CurrentRound = newParticipation(roles.view)
+		inspection.CurrentRound = newParticipation(roles.view, roles.study)
 		light.history.replacements.requestCheck(light.Host.Now())
 		inspection.Models = append(slices.Clone(light.history.replacements.replaced),
 			protocol.RetainedModel{Digest: roles.view.Opening.Model})

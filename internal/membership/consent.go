@@ -65,10 +65,12 @@ func (study *Study) FindConsent(hospital *Hospital) (consent Consent, isFound bo
 // HasJoined reports whether the hospital with name has joined the current terms, and may read the study.
 func (membership *Membership) HasJoined(name string) bool {
 	index := FindHospital(membership.Hospitals, name)
-	if index < 0 {
-		return false
-	}
-	consent, isFound := membership.FindConsent(&membership.Hospitals[index])
+	return index >= 0 && membership.IsJoinedBy(&membership.Hospitals[index])
+}
+
+// IsJoinedBy is Membership.HasJoined for the record of a hospital.
+func (study *Study) IsJoinedBy(hospital *Hospital) bool {
+	consent, isFound := study.FindConsent(hospital)
 	return isFound && !consent.HasLeft
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -46,9 +46,10 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 		return nil
 	}
 	if !state.IsMigrating() {
-		node.Logger.Info("round ended", "round", state.Domain.Round, "outcome", state.Result.Outcome,
-			"credited", state.Result.ContributionCount, "dropouts", state.Result.DropoutCount,
-			"reason", state.Result.AbortReason, "waits", node.recorder.GetCurrentRound().Waits)
+		node.Logger.Info("round ended", "round", state.Domain.Round, "study", state.Study.GetName(),
+			"outcome", state.Result.Outcome, "credited", state.Result.ContributionCount,
+			"dropouts", state.Result.DropoutCount, "reason", state.Result.AbortReason,
+			"waits", node.recorder.GetCurrentRound().Waits)
 		node.roleManager.retainAggregator(next)
 		node.logDecisions(next)
 	} else if next.Version == round.SnapshotVersion {
@@ -103,9 +104,13 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 func (node *Node) openRound(snapshot *round.Snapshot) {
 	state, entry := round.Open(snapshot)
 	state.Governance.SetFoundingManifest(&node.Genesis.Membership.Manifest)
+	isLive := node.roleManager.roles != nil && node.state.Result != nil
 	node.state = state
-	node.artifacts.Manifests = []*model.Manifest{&state.Study.Manifest}
+	node.artifacts.Manifests = listManifests(state)
+	node.retained = newArtifactIndex(state)
+	node.encodedTasks = map[membership.StudyID][]byte{}
 	node.openedAt = node.Host.Now()
+	node.taskClock.RecordTasks(node.openedAt, snapshot.ListTasks(), isLive)
 	node.log.Append(snapshot.Frontier, [][]byte{entry})
 	node.updateAccess()
 	var epochIndex int64
@@ -122,7 +127,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		node.artifacts.Retain(retained)
 	}
 	node.roleManager.deleteSecretsAfterDeparture()
-	node.storeManifest()
+	node.storeDerivedArtifacts()
 	node.snapshots.storeSnapshot()
 	firstKeptRound := snapshot.Domain.Round
 	if snapshot.Investigation != nil && state.Committee.FindIndex(node.self) >= 0 {

@@ -70,29 +70,54 @@ func (node *Node) recordActionOutcomes() {
 	}
 }
 
-// listArtifacts adds to the round's artifacts the proposed models that this hospital has approved or is examining.
-// No other proposal costs it disk space or raises its message limit.
-func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
+// proposedFile is an artifact that a proposal names.
+type proposedFile struct {
+	digest    wire.Digest
+	sizeBytes int
+	isModel   bool
+}
+
+// listFiles returns the model and then the trainer's archive, as far as change has them.
+func (submitter *actionSubmitter) listFiles(change *governance.Change) (files []proposedFile) {
+	if change.CarriesModel() {
+		files = append(files, proposedFile{change.Model, submitter.getFileSize(change.Manifest), true})
+	}
+	if plan := change.Plan; plan != nil && plan.TrainerSizeBytes > 0 {
+		files = append(files, proposedFile{plan.Trainer, plan.TrainerSizeBytes, false})
+	}
+	return files
+}
+
+// listProposedFiles returns those that this hospital is examining, and those that it has approved. No other proposal
+// costs it disk space or raises its message limit.
+func (node *Node) listProposedFiles() (examined, approved []proposedFile) {
 	state := node.state
-	addModel := func(change *governance.Change) {
-		digests = append(digests, change.Model)
-		maxSizeBytes = max(maxSizeBytes, node.actions.getFileSize(change.Manifest))
-	}
 	for task := range node.iterateOperatorTasks {
-		if task.model != nil {
-			addModel(task.model)
-		}
+		examined = append(examined, task.files...)
 	}
-	digests = append(digests, state.ListArtifacts()...)
-	maxSizeBytes = max(maxSizeBytes, state.MaxArtifactBytes)
 	if self := state.Committee.FindIndex(node.self); self >= 0 {
 		for _, proposal := range state.Governance.ListOpenProposals() {
-			if proposal.Change.Kind == governance.SetModel &&
-				slices.Contains(proposal.Approvers, state.Membership.Hospitals[self].Name) {
-				addModel(&proposal.Change)
+			if slices.Contains(proposal.Approvers, state.Membership.Hospitals[self].Name) {
+				approved = append(approved, node.actions.listFiles(&proposal.Change)...)
 			}
 		}
 	}
+	return examined, approved
+}
+
+// listArtifacts adds the results of listProposedFiles to the artifacts of the studies.
+func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
+	maxSizeBytes = node.state.MaxArtifactBytes
+	addFiles := func(files []proposedFile) {
+		for _, file := range files {
+			digests = append(digests, file.digest)
+			maxSizeBytes = max(maxSizeBytes, file.sizeBytes)
+		}
+	}
+	examined, approved := node.listProposedFiles()
+	addFiles(examined)
+	digests = append(digests, node.retained.digests...)
+	addFiles(approved)
 	return digests, maxSizeBytes
 }
 

@@ -16,6 +16,7 @@ func (node *Node) Inspect() *core.Inspection {
 	inspection := &core.Inspection{
 		Status:     node.GetStatus(),
 		Membership: state.Membership,
+		Snapshot:   state.Snapshot,
 		Log:        node.log,
 		Epochs:     node.certifier.ListEpochs(membership.FirstEpoch),
 		Models:     state.Models,

@@ -100,7 +100,9 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 	case wire.KindPeerStatus:
 		node.recordPeerStatus(from, *wire.GetHeader[peers.Status](message))
 	case wire.KindArtifactRequest:
-		node.catchup.ServeArtifact(from, *wire.GetHeader[artifact.Request](message), node.access.IsLightPeer(from))
+		request := *wire.GetHeader[artifact.Request](message)
+		node.catchup.ServeArtifact(from, request, node.isArtifactReadable(from, request.Digest),
+			node.access.IsLightPeer(from))
 	case wire.KindQuery:
 		return node.queries.handleQuery(from, message, wire.GetHeader[protocol.Query](message))
 	case wire.KindParticipationRequest:

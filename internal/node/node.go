@@ -156,7 +156,7 @@ func (node *Node) Start() error {
 	node.openRound(snapshot)
 	node.ledger.Start(node.state.Committee, snapshot.Height, snapshot.Anchor)
 	node.deleteLegacyShares()
-	if node.InitialModel != nil && node.state.StudyState.Model == node.Genesis.Model {
+	if node.InitialModel != nil && node.state.Snapshot.Model == node.Genesis.Model {
 		node.artifacts.Write(node.Genesis.Model, node.InitialModel, func() { node.requestUpdate(0) })
 	}
 	node.InitialModel = nil

@@ -19,12 +19,15 @@ type operatorTask struct {
 	nonce wire.Digest
 	// member is nil unless the task is the action of that hospital.
 	member *identity.HospitalIndex
-	// model is the change whose file must be held and checked first, or nil.
-	model *governance.Change
-	// uploadedFile is the file of model until it is stored, if the operator sent it.
-	uploadedFile   []byte
-	isModelChecked bool
-	// progressAt is when the fetch of model began or last progressed, after passCount passes over all peers.
+	// files lists those of change, which must be held and checked first. The first checkedCount of them are.
+	change       governance.Change
+	files        []proposedFile
+	checkedCount int
+	// uploaded holds the contents of the other files, if the operator sent them.
+	uploaded []byte
+	// body holds those of the checked files for GetProposedModel.
+	body []byte
+	// progressAt is when the fetch of a file began or last progressed, after passCount passes over all peers.
 	progressAt time.Time
 	passCount  int
 	outcome    *governance.Outcome
@@ -41,8 +44,9 @@ func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
 func (node *Node) newOperatorTask(change *governance.Change) *operatorTask {
 	task := &operatorTask{}
 	node.Host.ReadRandom(task.nonce[:])
-	if change != nil && change.Kind == governance.SetModel {
-		task.model = new(*change)
+	if change != nil {
+		task.change = *change
+		task.files = node.actions.listFiles(change)
 	}
 	node.requestUpdate(0)
 	return task
@@ -88,8 +92,10 @@ func (source *logSource) AdvanceOperatorTask() {
 		if err := source.startOperatorTask(); err != nil {
 			request.Refuse(protocol.RefusalInvalid, "%v", err)
 		}
-	case source.task.model != nil && !source.task.isModelChecked:
-		source.checkProposedModel()
+	case source.task.checkedCount < len(source.task.files):
+		source.checkProposedFile()
+	case request.Operation == protocol.GetProposedModel:
+		request.Respond(&protocol.Response{Body: source.task.body})
 	default:
 		node.actions.submitAction(node.roleManager.roles.self.GetHospital(), source.task.nonce, request.Action)
 	}
@@ -101,7 +107,7 @@ func (source *logSource) startOperatorTask() error {
 	executor := node.state.Governance
 	if request.Operation == protocol.GetProposedModel {
 		proposal := governance.FindProposal(executor.ListOpenProposals(), request.Proposal)
-		if proposal == nil || proposal.Change.Kind != governance.SetModel {
+		if proposal == nil || len(node.actions.listFiles(&proposal.Change)) == 0 {
 			return fmt.Errorf("proposal %d is not an open proposal of a model", request.Proposal)
 		}
 		source.task = node.newOperatorTask(&proposal.Change)
@@ -132,63 +138,88 @@ func (source *logSource) startOperatorTask() error {
 		}
 	}
 	isUpload := request.Operation == protocol.BeginModelUpload
-	proposesModel := action.Propose != nil && change.Kind == governance.SetModel
+	uploadBytes := 0
+	if action.Propose != nil {
+		for _, file := range node.actions.listFiles(change) {
+			uploadBytes += file.sizeBytes
+		}
+	}
 	switch {
-	case isUpload != proposesModel:
+	// New terms need no upload if they keep the trainer.
+	case isUpload && uploadBytes == 0, !isUpload && action.Propose != nil && change.CarriesModel():
 		return fmt.Errorf("operation %d does not fit the action: a model is proposed with operation %d",
 			request.Operation, protocol.BeginModelUpload)
 	case isUpload:
-		request.AcceptModelUpload()
+		request.AcceptModelUpload(uploadBytes)
 	default:
 		source.task = node.newOperatorTask(change)
 	}
 	return nil
 }
 
-// checkProposedModel checks and stores the task's model, once it is uploaded or package catchup has fetched it.
-// Every approval of a model comes from a validator that holds it, so an applied model is always available.
-func (source *logSource) checkProposedModel() {
+// checkProposedFile checks and stores the task's next file, once it is uploaded or package catchup has fetched it.
+// Every approval comes from a validator that holds the files, so those of an applied change are always available.
+func (source *logSource) checkProposedFile() {
 	node := source.node
 	request := source.request
 	task := source.task
-	resume := func(isChecked bool) {
-		task.isModelChecked = isChecked
+	file := task.files[task.checkedCount]
+	resume := func() {
 		request.IsAnswering = false
 		node.requestUpdate(0)
 	}
-	check := func(file []byte) {
-		if file == nil {
-			resume(false)
+	finish := func() {
+		task.checkedCount++
+		resume()
+	}
+	check := func(content []byte) {
+		if content == nil {
+			resume()
 			return
 		}
 		node.Host.Go(func() func() {
-			if err := task.model.CheckModel(file); err != nil {
+			if err := task.checkContent(file, content); err != nil {
 				return func() { request.Refuse(protocol.RefusalInvalid, "%v", err) }
 			}
 			if request.Operation == protocol.GetProposedModel {
-				return func() { request.Respond(&protocol.Response{Body: file}) }
+				task.body = append(task.body, content...)
+				return finish
 			}
-			return func() { node.artifacts.Write(task.model.Model, file, func() { resume(true) }) }
+			return func() { node.artifacts.Write(file.digest, content, finish) }
 		})
 	}
-	if file := task.uploadedFile; file != nil {
+	switch {
+	case len(task.uploaded) > 0:
 		request.IsAnswering = true
-		task.uploadedFile = nil
-		check(file)
-	} else if node.artifacts.Has(task.model.Model) {
+		check(task.uploaded[:file.sizeBytes:file.sizeBytes])
+		// A subslice would keep the model in memory while the task waits for the ledger.
+		task.uploaded = append([]byte(nil), task.uploaded[file.sizeBytes:]...)
+	case node.artifacts.Has(file.digest):
 		request.IsAnswering = true
-		node.artifacts.Read(task.model.Model, check)
-	} else {
-		source.refuseStalledFetch()
+		node.artifacts.Read(file.digest, check)
+	default:
+		source.refuseStalledFetch(file.digest)
 	}
 }
 
+// checkContent runs outside the event loop.
+func (task *operatorTask) checkContent(file proposedFile, content []byte) error {
+	if file.isModel {
+		return task.change.CheckModel(content)
+	}
+	if actual := wire.HashBytes(content); actual != file.digest || len(content) != file.sizeBytes {
+		return fmt.Errorf("the trainer's archive has digest %v and %d bytes, expected %v and %d",
+			actual, len(content), file.digest, file.sizeBytes)
+	}
+	return nil
+}
+
 // refuseStalledFetch ends a task whose model no peer sends. A transfer may take any time while its bytes arrive.
-func (source *logSource) refuseStalledFetch() {
+func (source *logSource) refuseStalledFetch(digest wire.Digest) {
 	node := source.node
 	task := source.task
 	now := node.Host.Now()
-	passCount, isArriving := node.catchup.Downloads.GetProgress(task.model.Model)
+	passCount, isArriving := node.catchup.Downloads.GetProgress(digest)
 	if isArriving || task.progressAt.IsZero() {
 		task.progressAt = now
 		task.passCount = passCount
@@ -197,17 +228,17 @@ func (source *logSource) refuseStalledFetch() {
 	timeout := node.TimeoutFactor.Scale(modelFetchTimeout)
 	// A round's data can keep a holder's link from carrying any byte of its answer.
 	if now.Sub(task.progressAt) >= timeout && passCount >= task.passCount+2 &&
-		!node.catchup.MayPeerHoldArtifact(task.model.Model, node.listModelApprovers(task.model.Model)) {
+		!node.catchup.MayPeerHoldArtifact(digest, node.listModelApprovers(digest)) {
 		source.request.Refuse(protocol.RefusalUnavailable, "no reachable validator has sent model %v for %v; only "+
 			"those of the proposer and the approvers hold it, so repeat the command once one of them runs, or have "+
-			"the model proposed again", task.model.Model, timeout)
+			"the model proposed again", digest, timeout)
 	}
 }
 
-// listModelApprovers returns the keys of the hospitals that have made or approved an open proposal of the model.
+// listModelApprovers returns the keys of the hospitals that have made or approved an open proposal of the file.
 func (node *Node) listModelApprovers(digest wire.Digest) (keys []identity.PublicKey) {
 	for _, proposal := range node.state.Governance.ListOpenProposals() {
-		if proposal.Change.Model != digest {
+		if plan := proposal.Change.Plan; proposal.Change.Model != digest && (plan == nil || plan.Trainer != digest) {
 			continue
 		}
 		for _, hospital := range node.state.Membership.Hospitals {

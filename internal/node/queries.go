@@ -6,14 +6,13 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/gateway"
-	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/protocol"
 )
 
 // logBytesPerWorkstation is about the size of a contribution entry.
 const logBytesPerWorkstation = 600
 
-func (source *logSource) AnswerOpening() {
+func (source *logSource) AnswerOpening(isPublic bool) {
 	node := source.node
 	request := source.request
 	state := node.state
@@ -22,6 +21,9 @@ func (source *logSource) AnswerOpening() {
 		return
 	}
 	response := protocol.Response{Opening: state.OpeningBytes, Phase: state.Phase}
+	if isPublic {
+		response.Opening = state.PublicOpeningBytes
+	}
 	response.Enrollment = request.FindEnrollment()
 	gateway.AddOpeningTimes(&response, state.Context, node.Host, node.peers)
 	source.respondFromWorker(func(checkpoint string) *protocol.Response {
@@ -116,17 +118,6 @@ func (source *logSource) respondFromEndedRound(
 		response.ScannedBytes = logBytesPerWorkstation * len(entries)
 		return response
 	})
-}
-
-func (source *logSource) FindArtifact() session.ArtifactReader {
-	node := source.node
-	digest := *source.request.Digest
-	if !slices.Contains(node.state.ListArtifacts(), digest) {
-		source.request.Refuse(protocol.RefusalUnavailable, "no model or aggregate with digest %v is retained", digest)
-	} else if node.artifacts.Has(digest) {
-		return node.artifacts
-	}
-	return nil
 }
 
 func (source *logSource) AnswerEntries() {

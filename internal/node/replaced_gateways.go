@@ -31,9 +31,9 @@ func (node *Node) listReplacedGateways(previous *validatorAccess) (keys []identi
 	return keys
 }
 
-// isOpeningQuery reports whether query asks only for the opening of the current round.
+// isOpeningQuery reports whether query asks only for the public opening of the current round.
 func (node *Node) isOpeningQuery(query *protocol.Query) bool {
 	request := query.Request
 	return request.Operation == protocol.GetOpening && request.Round == node.state.Domain.Round &&
-		len(request.KnownSizes) == 0 && !request.IsRoundEnded
+		len(request.KnownSizes) == 0 && !request.IsRoundEnded && request.Study == 0
 }

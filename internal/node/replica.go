@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
@@ -34,6 +35,10 @@ type replica struct {
 	access    *validatorAccess
 	sessions  *session.Manager
 	state     *round.State
+	retained  artifactIndex
+	taskClock core.TaskClock
+	// encodedTasks holds those that clients have asked for during the round.
+	encodedTasks map[membership.StudyID][]byte
 	// participations serves only monitoring.
 	participations *statistics.HistoryFetcher
 	reportLimiter  statistics.ReportLimiter

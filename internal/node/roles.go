@@ -149,6 +149,7 @@ func (manager *roleManager) enterPhase() {
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.Self = roles.self
+	roles.timer.TaskDueAt = manager.taskClock.GetDueTime(state.Study.GetID())
 	roles.timer.RunClock = manager.RunClock
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	roles.timer.IsVerifyingShardSince = roles.custodian.IsVerifyingShardSince
@@ -190,7 +191,7 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	}
 	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
-		manager.updateGateway(manager.updateIdleRound())
+		manager.updateGateway(manager.updateCheckIn())
 		if state.Phase == protocol.PhaseSubmit && manager.isCertified(state.Roster.EntryIndex) {
 			manager.releases.recordRoster()
 		}
@@ -234,19 +235,39 @@ func (manager *roleManager) updateGateway(canStart bool) {
 // statement is final only once the log has a time after its period.
 const maxPausedRoundAge = time.Hour
 
-// updateIdleRound asks to end the round if nobody checks in, and a change is waiting or the round has reached
-// maxPausedRoundAge. It reports whether the phase's timer may run, which takes a check-in.
-func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
+// updateCheckIn reports whether the timer of the check-in phase may run. That takes a check-in or, so that an idle study
+// stops no other, the study's due time.
+func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	state := manager.state
-	roles := manager.roles
+	timer := manager.roles.timer
 	// The departed validators are peers for this round only, so it must not end before its epoch is proven.
 	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() {
 		return false
 	}
+	now := manager.Host.Now()
+	age := now.Sub(manager.openedAt)
+	if len(state.CheckIns) == 0 {
+		manager.updateIdleRound()
+		start := state.GetCheckInStart()
+		return start.HasLatest && age >= start.Latest && !now.Before(timer.TaskDueAt)
+	}
+	// A change does not wait for the training time. The minimum age keeps one hospital's changes from ending each round
+	// before the others have checked in again.
+	timeout := time.Duration(state.Study.Settings.CheckInTimeout)
+	if state.Governance.IsChangeWaiting() && age >= timeout && timer.TaskDueAt.Sub(now) > timeout {
+		timer.SubmitIdleNotice()
+	}
+	return true
+}
+
+// updateIdleRound asks to end a round without a check-in if a change is waiting, or if it has reached maxPausedRoundAge.
+func (manager *roleManager) updateIdleRound() {
+	state := manager.state
+	roles := manager.roles
 	isPausedRoundOver := state.Study.IsTrainingPaused() &&
 		manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
-	if len(state.CheckIns) > 0 || !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
-		return len(state.CheckIns) > 0
+	if !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
+		return
 	}
 	now, settings := manager.Host.Now(), &state.Study.Settings
 	if roles.idleSince.IsZero() {
@@ -266,18 +287,18 @@ func (manager *roleManager) updateIdleRound() (canStartTimer bool) {
 	if !isCheckInPending && now.Sub(manager.openedAt) >= state.Governance.GetIdleTimeout() {
 		roles.timer.SubmitIdleNotice()
 	}
-	return false
 }
 
 // retainAggregator keeps that of the current round if next lists it as the last published one, because the votes of
 // other validators may have ended it before this one has computed its artifacts.
 func (manager *roleManager) retainAggregator(next *round.Snapshot) {
-	if manager.roles == nil || len(next.Published) == 0 {
+	study, isFound := next.GetStudy(manager.state.Study.GetID())
+	if manager.roles == nil || !isFound || len(study.Published) == 0 {
 		return
 	}
-	if published := next.Published[len(next.Published)-1]; published.Round == manager.state.Domain.Round {
+	if published := study.Published[len(study.Published)-1]; published.Round == manager.state.Domain.Round {
 		manager.finishing = manager.roles.aggregator
-		manager.finishingDigests = []wire.Digest{published.Aggregate, published.Model, next.OptimizerState}
+		manager.finishingDigests = []wire.Digest{published.Aggregate, published.Model, study.OptimizerState}
 		manager.endedStripes = manager.finishing.StripeServer
 	}
 }

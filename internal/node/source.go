@@ -11,8 +11,8 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
-	"tavora.example/fedledger/internal/wire"
 )
 
 // logSource answers one request from the validator's state and log.
@@ -23,6 +23,8 @@ type logSource struct {
 	logSize int64
 	// task is set for a request of the operator that waits for the ledger or for a model.
 	task *operatorTask
+	// studyTask is that of the last result of FindStudy.
+	studyTask *round.Task
 }
 
 var _ session.ValidatorSource = (*logSource)(nil)
@@ -36,7 +38,7 @@ func (node *Node) newSource(request *session.Request) session.Source {
 	source := &logSource{node: node, request: request, logSize: node.state.Frontier.Size}
 	if upload := request.ModelUpload; upload != nil {
 		source.task = node.newOperatorTask(&request.Action.Propose.Change)
-		source.task.uploadedFile, upload.File = upload.File, nil
+		source.task.uploaded, upload.File = upload.File, nil
 	}
 	if request.IsFromOwnWorkstation() && !node.IsReady() {
 		node.sessions.RecordWaitingWorkstation()
@@ -47,8 +49,6 @@ func (node *Node) newSource(request *session.Request) session.Source {
 func (source *logSource) PrepareAttempt() { source.node.roleManager.enterPhase() }
 
 func (source *logSource) GetStatus() *protocol.Status { return source.node.GetStatus() }
-
-func (source *logSource) GetModel() wire.Digest { return source.node.state.StudyState.Model }
 
 func (source *logSource) GetPosition() (uint64, protocol.Phase) {
 	return source.node.state.Domain.Round, source.node.state.Phase
@@ -125,7 +125,7 @@ func (source *logSource) respondFromWorker(build func(checkpoint string) *protoc
 // respondWithProof adds the proof of the entry at index to response, and waits until a checkpoint covers it.
 func (source *logSource) respondWithProof(index int64, response protocol.Response) {
 	if node := source.node; node.isCertified(index) {
-		source.request.ResponseSize.Bytes = len(response.Opening) + len(response.Roster)
+		source.request.ResponseSize.Bytes = len(response.Opening) + len(response.Roster) + len(response.Task)
 		source.respondFromWorker(func(checkpoint string) *protocol.Response {
 			return node.addProof(response, index, checkpoint)
 		})

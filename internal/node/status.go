@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
@@ -40,6 +42,9 @@ func (node *Node) GetStatus() *protocol.Status {
 		Phase:          state.Phase,
 		LogSize:        state.Frontier.Size,
 		CheckpointSize: checkpointSize,
+	}
+	if terms := state.Study.Terms; terms != nil {
+		status.Study = terms.Name
 	}
 	verifier := node.certifier.GetVerifier()
 	status.TrustedEpoch, status.Fingerprint = verifier.GetEpoch(), verifier.ComputeFingerprint()
@@ -96,11 +101,5 @@ func (node *Node) isInputMissing(digest wire.Digest) bool {
 }
 
 func (node *Node) countMissingArtifacts() int {
-	missing := map[wire.Digest]bool{}
-	for _, digest := range node.state.ListArtifacts() {
-		if !node.artifacts.Has(digest) {
-			missing[digest] = true
-		}
-	}
-	return len(missing)
+	return len(slices.DeleteFunc(slices.Clone(node.retained.digests), node.artifacts.Has))
 }

@@ -44,6 +44,9 @@ type Opening struct {
 	Terms    *membership.Terms             `cbor:",omitempty"`
 	Consents map[string]membership.Consent `cbor:",omitempty"`
 	IsEnded  bool                          `cbor:",omitempty"`
+	// IsPublic marks what a round of another study shows to those who have not joined that one: the fields of study 0.
+	// Nobody can check in with it. The round_open entry holds its digest as PublicDigest.
+	IsPublic bool `cbor:",omitempty"`
 }
 
 // GetStudyID returns the ID of the opening's study.
@@ -57,7 +60,7 @@ func (opening *Opening) GetStudyID() membership.StudyID {
 // GetMembership returns the hospitals and the study, without workstations, auditors or other studies.
 func (opening *Opening) GetMembership() *membership.Membership {
 	study := membership.Study{
-		Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused,
+		Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused || opening.IsPublic,
 		Configuration: opening.Configuration, Acceptances: opening.Acceptances,
 		IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
 		Terms:             opening.Terms, Consents: opening.Consents, IsEnded: opening.IsEnded,

@@ -30,6 +30,8 @@ func (response *Response) SelectBody(operation Operation) *[]byte {
 		return &response.Opening
 	case GetRoster:
 		return &response.Roster
+	case GetTask:
+		return &response.Task
 	default:
 		return &response.Body
 	}

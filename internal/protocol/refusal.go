@@ -18,6 +18,8 @@ const (
 	RefusalInvalid RefusalCode = "refused"
 	// RefusalUnavailable means that another validator, or this one later, may accept the request.
 	RefusalUnavailable RefusalCode = "unavailable"
+	// RefusalNotJoined means that the study does not exist, or that the client has not joined it or has left.
+	RefusalNotJoined RefusalCode = "not_joined"
 )
 
 // Refusal is a validator's reason for not serving a request.

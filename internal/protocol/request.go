@@ -22,6 +22,8 @@ type Operation uint8
 const (
 	// GetOpening waits until a round of at least Round is open, and returns the latest: Opening, Proof, Phase, and
 	// Enrollment if the client is a workstation. With IsRoundEnded, it returns only the Proof of Round's own opening.
+	// It also waits for a round of Study, unless Round is 0, IsAnyStudy is set, or the study has ended or has a task
+	// after Round. In a round of another study, Opening is the public one.
 	GetOpening Operation = 1 + iota
 	// SubmitCheckIn carries CheckIn and Ciphertexts. It waits until the check-in is finalized; the response is empty.
 	SubmitCheckIn
@@ -39,7 +41,7 @@ const (
 	GetReceipt
 	// GetResult waits for the round_result entry of Round: Proof.
 	GetResult
-	// GetArtifact returns the model or aggregate with Digest as the response's body. It waits for one that is
+	// GetArtifact returns the artifact of Study with Digest as the response's body. It waits for one that is
 	// retained but still being computed or fetched.
 	GetArtifact
 	// GetCheckpoint returns the latest Checkpoint. It waits until the log before it is complete on the validator.
@@ -54,12 +56,13 @@ const (
 	// SubmitAction carries Action, and waits until the ledger has executed it: Outcome. Closing the connection stops
 	// the validator from submitting it again.
 	SubmitAction
-	// BeginModelUpload carries an Action that proposes a model. The response is empty, and the next request must be
-	// FinishUpload with the model's canonical file as its body, which is answered like SubmitAction.
+	// BeginModelUpload carries an Action that proposes a model, a trainer's archive or both. The response is empty, and
+	// the next request must be FinishUpload, which is answered like SubmitAction. Its body is the model's canonical
+	// file followed by the archive.
 	BeginModelUpload
-	// GetProposedModel returns the file of the open proposal with ID Proposal as the response's body.
+	// GetProposedModel returns that body for the open proposal with ID Proposal.
 	GetProposedModel
-	// ListModels returns the Models from Round on, oldest first. The page ends with the round that reaches
+	// ListModels returns the Models of Study from Round on, oldest first. The page ends with the round that reaches
 	// ModelsPerResponse.
 	ListModels
 	// ReportFailure carries FailureReport to the workstation's own validator. The response is empty.
@@ -77,6 +80,13 @@ const (
 	GetProvenEntries
 	// ConfirmLoss lets a waiting validator go on without the data of Hospitals: Status.
 	ConfirmLoss
+	// GetTask waits until the latest task entry of Study has an index of at least Start and a digest other than Digest,
+	// which may be nil. It returns Proof, Task, Remaining and Enrollment. Round only distinguishes a query.
+	GetTask
+	// ListStudies returns Studies.
+	ListStudies
+	// CheckArtifact tells a light gateway whether Study retains the artifact with Digest. The response is empty.
+	CheckArtifact
 )
 
 // The answer to GetEntries ends with the entry that reaches either limit.
@@ -105,6 +115,9 @@ type Request struct {
 	Action           *governance.Action `cbor:",omitempty"`
 	Payload          *Payload           `cbor:",omitempty"`
 	Proposal         uint64             `cbor:",omitempty"`
+	// Study is the one that the request reads. Except for GetGovernance, the client must have joined it.
+	Study      membership.StudyID `cbor:",omitempty"`
+	IsAnyStudy bool               `cbor:",omitempty"`
 	// IsRoundEnded asks GetOpening for a round before the latest.
 	IsRoundEnded bool `cbor:",omitempty"`
 	// Evidence accompanies Countersignature in a round with two mask layers.
@@ -112,8 +125,7 @@ type Request struct {
 	// IsClipped is the argument of AddClippingFlag with which Countersignature was signed.
 	IsClipped bool `cbor:",omitempty"`
 	// Provenance is the argument of AddProvenance with which Countersignature was signed.
-	Provenance Provenance         `cbor:",omitzero"`
-	Study      membership.StudyID `cbor:",omitempty"`
+	Provenance Provenance `cbor:",omitzero"`
 	// HasKeptTensors lets GetArtifact return only the averaged tensors of the current model.
 	HasKeptTensors bool `cbor:",omitempty"`
 	// IsPacked asks GetArtifact for the bytes from Start to End of an aggregate in the encoding of package rice.
@@ -144,14 +156,16 @@ type Response struct {
 	Prefix *auditlog.Prefix `cbor:",omitempty"`
 	// Prefixes holds those of the log of Proof at Request.KnownSizes, as far as the validator can prove them.
 	Prefixes []auditlog.Prefix `cbor:",omitempty"`
-	// Opening and Roster are the encodings whose digests the entry of Proof holds.
+	// Opening, Roster and Task are the encodings whose digests the entry of Proof holds.
 	Opening    []byte      `cbor:",omitempty"`
 	Roster     []byte      `cbor:",omitempty"`
+	Task       []byte      `cbor:",omitempty"`
 	Phase      Phase       `cbor:",omitempty"`
 	Enrollment *Enrollment `cbor:",omitempty"`
 	// CutoffLead accompanies Opening. An update should be complete that long before the upload deadline.
 	CutoffLead time.Duration `cbor:",omitempty"`
 	// Remaining is the time until the validator's upload deadline or, with Opening, until the round period ends.
+	// With Task it is the time until that is due.
 	Remaining time.Duration `cbor:",omitempty"`
 	// ReceiptWithin is the time, from the end of the upload, after which the workstation should try another gateway.
 	ReceiptWithin time.Duration        `cbor:",omitempty"`
@@ -162,12 +176,21 @@ type Response struct {
 	Overview      *governance.Overview `cbor:",omitempty"`
 	Outcome       *governance.Outcome  `cbor:",omitempty"`
 	Models        []ListedModel        `cbor:",omitempty"`
+	Studies       []StudyStatus        `cbor:",omitempty"`
 	Proofs        []auditlog.Proof     `cbor:",omitempty"`
 	Head          *BatchCertificate    `cbor:",omitempty"`
 	// Body travels after the header, as the frame's raw bytes.
 	Body []byte `cbor:"-"`
 	// ScannedBytes is the size of the log entries that were searched for the answer. The client is charged for them.
 	ScannedBytes int `cbor:"-"`
+}
+
+// StudyStatus is one element of the answer to ListStudies. It changes rarely, so that validators agree on it.
+type StudyStatus struct {
+	ID   membership.StudyID
+	Name string
+	// IsJoined concerns the client's hospital, which may have joined without the client's workstation.
+	IsJoined, IsPaused, IsEnded bool
 }
 
 // Enrollment tells a workstation what the ledger records about it.

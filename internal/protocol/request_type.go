@@ -40,7 +40,7 @@ var requestTypes = map[Operation]requestType{
 	GetReceipt:    {scalarLimits, listRound},
 	GetResult:     {scalarLimits, listRound},
 	GetArtifact: {scalarLimits, func(r *Request) []any {
-		return []any{&r.Digest, &r.HasKeptTensors, &r.Start, &r.End, &r.IsPacked}
+		return []any{&r.Digest, &r.HasKeptTensors, &r.Start, &r.End, &r.IsPacked, &r.Study}
 	}},
 	GetCheckpoint:    {scalarLimits, func(r *Request) []any { return []any{&r.KnownSize} }},
 	GetEntries:       {scalarLimits, listRange},
@@ -54,7 +54,10 @@ var requestTypes = map[Operation]requestType{
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
 	ConfirmLoss:      {MemberRequestLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
-	ListModels:       {scalarLimits, listRound},
+	ListModels:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Study} }},
+	GetTask:          {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest, &r.Start, &r.Round} }},
+	ListStudies:      {scalarLimits, func(*Request) []any { return nil }},
+	CheckArtifact:    {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest} }},
 
 	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
 }
@@ -62,7 +65,7 @@ var requestTypes = map[Operation]requestType{
 func listRound(request *Request) []any { return []any{&request.Round} }
 
 func listOpeningArguments(request *Request) []any {
-	return []any{&request.Round, &request.KnownSizes, &request.IsRoundEnded}
+	return []any{&request.Round, &request.KnownSizes, &request.IsRoundEnded, &request.Study, &request.IsAnyStudy}
 }
 
 func listRange(request *Request) []any { return []any{&request.Start, &request.End} }

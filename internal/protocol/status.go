@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -49,6 +50,8 @@ type Status struct {
 	Quorum  int       `json:"quorum"`
 	Round   uint64    `json:"round"`
 	Phase   Phase     `json:"phase"`
+	// Study names that of Round. It is empty for study 0, and at a light gateway whose hospital has not joined it.
+	Study string `json:"study,omitempty"`
 	// LogSize counts the entries of finalized blocks, and CheckpointSize those that a quorum has signed.
 	LogSize        int64        `json:"log_size"`
 	CheckpointSize int64        `json:"checkpoint_size"`
@@ -152,8 +155,9 @@ func (status *Status) FindStandby(hospital string) *StandbyHealth {
 
 // RoundStatistics holds the local times of a round's events, zero until they happen, and its counts.
 type RoundStatistics struct {
-	Round    uint64    `json:"round"`
-	OpenedAt time.Time `json:"opened_at,omitzero"`
+	Round    uint64             `json:"round"`
+	Study    membership.StudyID `json:"study,omitempty"`
+	OpenedAt time.Time          `json:"opened_at,omitzero"`
 	// LastCheckInAt is when the last check-in was finalized.
 	LastCheckInAt time.Time `json:"last_check_in_at,omitzero"`
 	// CheckInDueAt and SubmitDueAt are when the deadline passed or nobody was missing.

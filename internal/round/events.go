@@ -12,11 +12,33 @@ import (
 type Event struct {
 	// Enrollment is set in the first event of a round.
 	Enrollment *Enrollment `cbor:",omitempty"`
+	// Tasks accompanies it once the ledger has tasks, with one for each joined study that has not ended. Study is then
+	// that of the round if the hospital has joined it.
+	Tasks []TaskReference    `cbor:",omitempty"`
+	Study membership.StudyID `cbor:",omitempty"`
 	// Phase is set if the round enters it.
 	Phase protocol.Phase `cbor:",omitempty"`
 	// Decision is set for a verdict that concerns the hospital's workstations, through any gateway. It names no
 	// workstation of another hospital.
 	Decision *Decision `cbor:",omitempty"`
+}
+
+// TaskReference names the latest task entry of Study.
+type TaskReference struct {
+	_          struct{} `cbor:",toarray"`
+	Study      membership.StudyID
+	EntryIndex int64
+	Due        DueTime
+}
+
+// ListTasks returns a reference for each study that has a task entry and has not ended.
+func (snapshot *Snapshot) ListTasks() (tasks []TaskReference) {
+	for _, view := range snapshot.ListStudies() {
+		if task := &view.Task; task.EntryIndex != 0 && !view.Membership.IsEnded {
+			tasks = append(tasks, TaskReference{Study: view.Membership.GetID(), EntryIndex: task.EntryIndex, Due: task.Due})
+		}
+	}
+	return tasks
 }
 
 // Enrollment is what a hospital's gateway needs of a round besides the opening.
@@ -63,11 +85,21 @@ func newEventLog(context *Context) eventLog {
 	log := eventLog{}
 	members := context.Membership
 	enrollments := map[string]*Enrollment{}
+	tasks := context.Snapshot.ListTasks()
 	for index := range identity.HospitalIndex(len(members.Hospitals)) {
 		if hospital := &members.Hospitals[index]; hospital.IsMember || hospital.Standby.IsEnrolled() {
 			enrollment := &Enrollment{Auditors: members.Auditors, MaxArtifactBytes: context.MaxArtifactBytes}
 			enrollments[hospital.Name] = enrollment
-			log[index] = []Event{{Enrollment: enrollment}}
+			first := Event{Enrollment: enrollment}
+			for _, task := range tasks {
+				if members.GetStudy(task.Study).IsJoinedBy(hospital) {
+					first.Tasks = append(first.Tasks, task)
+				}
+			}
+			if context.Study.IsJoinedBy(hospital) {
+				first.Study = context.Study.GetID()
+			}
+			log[index] = []Event{first}
 		}
 	}
 	for id, workstation := range members.Workstations {

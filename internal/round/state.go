@@ -34,6 +34,8 @@ type Context struct {
 	Layout       dispersal.Layout
 	Scheme       escrow.Scheme
 	OpeningBytes []byte
+	// PublicOpeningBytes encodes the opening with IsPublic. It is OpeningBytes in a round of study 0.
+	PublicOpeningBytes []byte
 	// MaxArtifactBytes bounds the size of each of ListArtifacts.
 	MaxArtifactBytes int
 	// Models is the result of Snapshot.ListStudyModels for Study.
@@ -183,8 +185,11 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Task:           opening.Task,
 		TermsDigest:    members.TermsDigest,
 	}
+	state.PublicOpeningBytes = state.OpeningBytes
 	if snapshot.OpenStudy != 0 {
 		body.Configuration = opening.Configuration
+		state.PublicOpeningBytes = snapshot.encodePublicOpening(&opening)
+		body.PublicDigest = wire.HashBytes(state.PublicOpeningBytes)
 	}
 	if updateBits, _ := state.Study.DescribePacking(); updateBits == membership.PackedUpdateBits {
 		body.UpdateBits = updateBits
@@ -197,6 +202,15 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	entry = auditlog.FormatEntry(body)
 	state.Frontier.Append(entry)
 	return state, entry
+}
+
+func (snapshot *Snapshot) encodePublicOpening(opening *protocol.Opening) []byte {
+	view, _ := snapshot.GetStudy(0)
+	public := view.newOpening(opening.Domain)
+	public.Hospitals = opening.Hospitals
+	public.EnrollmentDigests = opening.EnrollmentDigests
+	public.IsPublic = true
+	return wire.Encode(public)
 }
 
 func (context *Context) getRoundStudy() auditlog.RoundStudy {

@@ -152,12 +152,16 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 	if err != nil {
 		return nil, err
 	}
-	opening, err := decodeCertified[protocol.Opening]("opening", response.Opening, entry.OpeningDigest)
+	digest := entry.OpeningDigest
+	if entry.Study != 0 && wire.HashBytes(response.Opening) == entry.PublicDigest {
+		digest = entry.PublicDigest
+	}
+	opening, err := decodeCertified[protocol.Opening]("opening", response.Opening, digest)
 	if err != nil {
 		return nil, err
 	}
 	expected := wire.Domain{Ledger: trust.GetVerifier().GetCommittee().Ledger, Epoch: entry.Epoch, Round: entry.Round}
-	if opening.Domain != expected || opening.Model != entry.ModelDigest {
+	if opening.Domain != expected || opening.Model != entry.ModelDigest && !opening.IsPublic {
 		return nil, fmt.Errorf("the opening has domain %v and model %s, but its entry has %v and %s",
 			opening.Domain, opening.Model, expected, entry.ModelDigest)
 	}
@@ -181,7 +185,7 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 		trust.standbys = standbys
 		trust.revision++
 	}
-	return &Opening{Opening: *opening, Digest: entry.OpeningDigest}, nil
+	return &Opening{Opening: *opening, Digest: digest}, nil
 }
 
 // VerifyResult verifies the answer to protocol.GetResult for round.

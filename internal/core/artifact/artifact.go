@@ -190,9 +190,13 @@ func (cache *Cache) forgetArtifact(digest wire.Digest) {
 
 // Retain deletes every artifact that is not in retained.
 func (cache *Cache) Retain(retained []wire.Digest) {
+	isRetained := make(map[wire.Digest]bool, len(retained))
+	for _, digest := range retained {
+		isRetained[digest] = true
+	}
 	isNeeded := map[string]bool{}
 	for digest, keptName := range cache.keptNames {
-		if slices.Contains(retained, digest) {
+		if isRetained[digest] {
 			isNeeded[keptName] = true
 			continue
 		}

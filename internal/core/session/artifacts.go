@@ -19,8 +19,8 @@ const remoteDownloadBytes = 4 << 20
 const readByteCost = time.Nanosecond
 
 func (request *Request) answerArtifact() {
-	if request.Digest == nil {
-		request.Refuse(protocol.RefusalInvalid, "the request has no digest")
+	study := request.findArtifactStudy()
+	if study == nil {
 		return
 	}
 	if !request.isRangeValid() {
@@ -40,9 +40,9 @@ func (request *Request) answerArtifact() {
 		return
 	}
 	access := request.getAccess()
-	modelDigest := request.Source.GetModel()
-	manifest := &access.Context.Study.Manifest
-	// All downloads of the round's model share one copy. Another hospital still gets only two at a time, so that it
+	modelDigest := study.Model
+	manifest := &study.Record.Manifest
+	// All downloads of a study's current model share one copy. Another hospital still gets only two at a time, so that it
 	// cannot take most of the link's bandwidth.
 	if *request.Digest != modelDigest {
 		request.ExpectBulkResponse(access.Context.MaxArtifactBytes)

@@ -13,18 +13,10 @@ func (request *Request) answerEndedRound(answer func()) {
 	}
 }
 
-func (request *Request) answerOpening() {
-	if request.IsRoundEnded {
-		request.answerEndedRound(request.Source.AnswerEndedOpening)
-	} else {
-		request.Source.AnswerOpening()
-	}
-}
-
 func (request *Request) answerRoster() {
 	if roundNumber, _ := request.Source.GetPosition(); request.Round < roundNumber {
 		request.answerEndedRound(request.Source.RefuseEndedRound)
-	} else if request.Round == roundNumber {
+	} else if request.Round == roundNumber && request.checkReader(request.Source.GetOpenStudy()) {
 		request.Source.AnswerRoster()
 	}
 }
@@ -32,8 +24,6 @@ func (request *Request) answerRoster() {
 func (request *Request) answerResult() { request.answerEndedRound(request.Source.AnswerResult) }
 
 func (request *Request) answerCheckpoint() { request.Source.AnswerCheckpoint() }
-
-func (request *Request) answerModelList() { request.Source.AnswerModelList() }
 
 // advanceSubmission answers a workstation's request about its own contribution from the ledger if it can, and
 // otherwise hands it to the gateway, once.
@@ -54,6 +44,7 @@ func (request *Request) advanceSubmission() {
 		request.answerEndedRound(source.RefuseEndedRound)
 	case request.Round < domain.Round:
 		request.answerEndedRound(func() { source.AnswerEndedReceipt(workstation) })
+	case isCheckIn && !request.IsForwarded && !request.checkReader(source.GetOpenStudy()):
 	case isCheckIn && isAdmitted && progress.GetCheckInDigest(workstation) != request.CheckIn.ComputeDigest(domain):
 		request.Refuse(protocol.RefusalInvalid, "workstation %d has checked in for round %d with other secrets",
 			workstation, request.Round)

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 )
 
 // Request is the pending request of a Session.
@@ -25,6 +26,9 @@ type Request struct {
 	session *Session
 	route   route
 	reply   func(*protocol.Response)
+	// study is the result of findStudy in studyRound.
+	study      *Study
+	studyRound *round.Context
 }
 
 func (request *Request) getAccess() *core.Access { return request.session.manager.getAccess() }
@@ -35,12 +39,13 @@ func (request *Request) Respond(response *protocol.Response) {
 		return
 	}
 	request.session.pending = nil
-	hasContent := len(response.Opening)+len(response.Roster) > 0
+	hasContent := len(response.Opening)+len(response.Roster)+len(response.Task) > 0
 	if hasContent && request.getAccess().Context.Membership.IsLogOnlyAuditor(request.Key) {
 		// Such an auditor gets only the proofs of the entries. Other clients may share response.
 		response = new(*response)
 		response.Opening = nil
 		response.Roster = nil
+		response.Task = nil
 	}
 	request.reply(response)
 }

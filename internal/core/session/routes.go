@@ -60,6 +60,9 @@ var routes = map[protocol.Operation]route{
 	protocol.GetCheckpoint: {roleEnrolledKey, NeedsRoles, query, (*Request).answerCheckpoint, nil},
 	protocol.GetEntries:    {roleEnrolledKey, NeedsRoles, noQuery, (*Request).answerEntries, nil},
 	protocol.ListModels:    {roleEnrolledKey, NeedsRoles, query, (*Request).answerModelList, nil},
+	protocol.GetTask:       {roleEnrolledKey, NeedsRoles, query, (*Request).answerTask, nil},
+	protocol.ListStudies:   {roleEnrolledKey, NeedsRoles, query, (*Request).answerStudyList, nil},
+	protocol.CheckArtifact: {roleLightGateway, NeedsRoles, query, (*Request).answerArtifactCheck, nil},
 	protocol.GetStatus:     {roleEnrolledKey, NeedsNothing, query, (*Request).answerStatus, nil},
 	protocol.ReportFailure: {roleWorkstation, NeedsLedger, noQuery, (*Request).recordFailureReport, nil},
 

@@ -88,7 +88,7 @@ func TestEachOperationAdmitsOnlyItsCallers(t *testing.T) {
 		{"auditor log-only member operator own peer remote standby", "auditor log-only operator own standby",
 			[]protocol.Operation{
 				protocol.GetOpening, protocol.GetRoster, protocol.GetResult, protocol.GetCheckpoint,
-				protocol.GetEntries, protocol.ListModels, protocol.GetStatus,
+				protocol.GetEntries, protocol.ListModels, protocol.GetStatus, protocol.GetTask, protocol.ListStudies,
 			}},
 		{"auditor member operator own peer remote standby", "auditor operator own standby",
 			[]protocol.Operation{protocol.GetArtifact}},
@@ -96,7 +96,9 @@ func TestEachOperationAdmitsOnlyItsCallers(t *testing.T) {
 			protocol.SubmitCheckIn, protocol.BeginUpload, protocol.FinishUpload, protocol.Countersign,
 			protocol.GetReceipt, protocol.ReportFailure,
 		}},
-		{"member standby", "", []protocol.Operation{protocol.GetProofs, protocol.GetProvenEntries, protocol.GetHead}},
+		{"member standby", "", []protocol.Operation{
+			protocol.GetProofs, protocol.GetProvenEntries, protocol.GetHead, protocol.CheckArtifact,
+		}},
 		{"member operator", "", []protocol.Operation{protocol.GetGovernance, protocol.SubmitMemberAction}},
 		{"operator", "", []protocol.Operation{
 			protocol.ConfirmLoss, protocol.SubmitAction, protocol.BeginModelUpload, protocol.GetProposedModel,
@@ -133,6 +135,7 @@ func TestLightGatewayMayQueryOnlyReads(t *testing.T) {
 	expected := []protocol.Operation{
 		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
 		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead, protocol.GetStatus,
+		protocol.GetTask, protocol.ListStudies, protocol.CheckArtifact,
 	}
 	for number := range 256 {
 		operation := protocol.Operation(number)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -25,12 +26,15 @@ type Source interface {
 	GetStatus() *protocol.Status
 	// GetGateway returns the state of the phase, and the gateway that serves it or nil.
 	GetGateway() (gateway.Progress, *gateway.Gateway)
-	// GetModel returns the digest of the round's model.
-	GetModel() wire.Digest
-	// FindArtifact returns a store that has the requested artifact. It returns nil if the request waits or is refused.
+	// GetOpenStudy returns the study of the round. A light gateway lacks the record of one that it has not joined.
+	GetOpenStudy() (membership.StudyID, *membership.Study)
+	// FindStudy returns the requested study, or nil while it is fetched.
+	FindStudy() *Study
+	// FindArtifact returns a store that has the requested artifact, if the requested study retains that. It returns nil
+	// if the request waits or is refused.
 	FindArtifact() ArtifactReader
 
-	AnswerOpening()
+	AnswerOpening(isPublic bool)
 	// AnswerEndedOpening proves the first entry of the requested round once that has ended.
 	AnswerEndedOpening()
 	// AnswerRoster is called only if the requested round is in progress.
@@ -45,6 +49,8 @@ type Source interface {
 	AnswerCheckpoint()
 	AnswerEntries()
 	AnswerModelList()
+	AnswerTask()
+	AnswerStudyList()
 }
 
 // ValidatorSource also answers the operations that a light gateway refuses.
@@ -53,6 +59,7 @@ type ValidatorSource interface {
 	AnswerProofs()
 	AnswerProvenEntries()
 	AnswerHead()
+	AnswerArtifactCheck()
 	AnswerLossConfirmation()
 	AnswerGovernance()
 	AdvanceOperatorTask()

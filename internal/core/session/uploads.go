@@ -26,16 +26,15 @@ func (session *Session) GetUpload() Upload {
 	return nil
 }
 
-// ModelUpload receives the file of a proposed model.
+// ModelUpload receives the files of a proposal: its model, followed by its trainer's archive.
 type ModelUpload struct {
-	action *governance.Action
-	File   []byte
+	action    *governance.Action
+	sizeBytes int
+	File      []byte
 }
 
-// GetSizeBytes returns the size of the file.
-func (upload *ModelUpload) GetSizeBytes() int {
-	return upload.action.Propose.Change.Manifest.GetFileSize()
-}
+// GetSizeBytes returns the size of File.
+func (upload *ModelUpload) GetSizeBytes() int { return upload.sizeBytes }
 
 // NeedsNewConnection implements Upload.
 func (*ModelUpload) NeedsNewConnection() bool { return false }
@@ -47,9 +46,9 @@ func (upload *ModelUpload) ReadFrom(source io.Reader) (int64, error) {
 	return int64(count), err
 }
 
-// AcceptModelUpload answers a BeginModelUpload whose action is a valid proposal of a model.
-func (request *Request) AcceptModelUpload() {
-	request.session.modelUpload = &ModelUpload{action: request.Action}
+// AcceptModelUpload answers a BeginModelUpload whose action is a valid proposal with files of sizeBytes.
+func (request *Request) AcceptModelUpload(sizeBytes int) {
+	request.session.modelUpload = &ModelUpload{action: request.Action, sizeBytes: sizeBytes}
 	request.Respond(&protocol.Response{})
 }
 

@@ -3,6 +3,7 @@ package statistics
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
 )
 
@@ -31,6 +32,7 @@ const (
 // it holds only the digest of a roster.
 type Participation struct {
 	Round uint64
+	Study membership.StudyID `cbor:",omitempty"`
 	// IsIdle marks a round that offered no credit: training was paused, or it ended early for a governance change.
 	IsIdle bool
 	// States is indexed by workstation ID.
@@ -88,8 +90,8 @@ func NewParticipation(state *round.State) Participation {
 	}
 	hasEndedForChange := state.Result != nil && round.HasEndedForChange(state.Result.AbortReason)
 	participation := Participation{
-		Round: state.Domain.Round, IsIdle: members.IsTrainingPaused() || hasEndedForChange, States: states,
-		StandbyCreditCounts: countStandbyCredits(state),
+		Round: state.Domain.Round, Study: members.GetID(), IsIdle: members.IsTrainingPaused() || hasEndedForChange,
+		States: states, StandbyCreditCounts: countStandbyCredits(state),
 	}
 	if state.Result != nil {
 		participation.Outcome = state.Result.Outcome

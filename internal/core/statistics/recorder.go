@@ -100,6 +100,7 @@ func (recorder *Recorder) FindResultIndex(roundNumber uint64) (index int64, isFo
 func (recorder *Recorder) OpenRound(state *round.State) {
 	opened := &record{firstCPUTimes: recorder.config.ReadCPUTimes()}
 	opened.Round = state.Domain.Round
+	opened.Study = state.Study.GetID()
 	opened.OpenedAt = recorder.config.Host.Now()
 	for _, count := range state.Directory.GetEligibleCounts() {
 		opened.EligibleCount += count

@@ -83,7 +83,8 @@ func newHospitalRecord(participation Participation, hospital string, ids []uint3
 	// Validators in different rounds agree on the workstations that were enrolled by the round of participation.
 	count, _ := slices.BinarySearch(ids, uint32(len(participation.States)))
 	selected := Participation{
-		Round: participation.Round, IsIdle: participation.IsIdle, Outcome: participation.Outcome,
+		Round: participation.Round, Study: participation.Study, IsIdle: participation.IsIdle,
+		Outcome:             participation.Outcome,
 		SampleCounts:        map[string]uint64{hospital: participation.SampleCounts[hospital]},
 		StandbyCreditCounts: map[string]int{hospital: participation.StandbyCreditCounts[hospital]},
 	}

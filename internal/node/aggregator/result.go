@@ -117,12 +117,12 @@ type inputArtifact struct {
 
 // loadInputs starts to read the round's model and optimizer state, and reports whether both are in memory.
 func (aggregator *Aggregator) loadInputs() (isLoaded bool) {
-	snapshot := aggregator.State.Snapshot
-	hasModel := aggregator.loadInput(&aggregator.model, snapshot.Model)
-	if snapshot.OptimizerState == (wire.Digest{}) {
+	study := aggregator.State.StudyState
+	hasModel := aggregator.loadInput(&aggregator.model, study.Model)
+	if study.OptimizerState == (wire.Digest{}) {
 		return hasModel
 	}
-	hasState := aggregator.loadInput(&aggregator.optimizerState, snapshot.OptimizerState)
+	hasState := aggregator.loadInput(&aggregator.optimizerState, study.OptimizerState)
 	return hasModel && hasState
 }
 

@@ -22,15 +22,16 @@ func (service *Service) newDownloader() *artifact.Downloader {
 // fetchArtifacts gets the artifacts that are missing and not in computedDigests.
 func (service *Service) fetchArtifacts(computedDigests []wire.Digest) {
 	state := service.GetState()
-	plan := artifact.Plan{
-		Computed: computedDigests, Threshold: state.Committee.GetThreshold(),
-		Lineages: []artifact.Lineage{{Manifest: &state.Study.Manifest, Steps: state.StudyState.Steps}},
-	}
+	plan := artifact.Plan{Computed: computedDigests, Threshold: state.Committee.GetThreshold()}
 	plan.Digests, plan.MaxSizeBytes = service.ListArtifacts()
 	plan.Digests = slices.DeleteFunc(plan.Digests, service.Artifacts.Has)
 	if len(plan.Digests) > 0 {
-		for _, published := range state.StudyState.Published {
-			plan.Aggregates = append(plan.Aggregates, published.Aggregate)
+		for _, view := range state.Snapshot.ListStudies() {
+			manifest := &state.Membership.GetStudy(view.Membership.GetID()).Manifest
+			plan.Lineages = append(plan.Lineages, artifact.Lineage{Manifest: manifest, Steps: view.Steps})
+			for _, published := range view.Published {
+				plan.Aggregates = append(plan.Aggregates, published.Aggregate)
+			}
 		}
 		// The key selects the first peer, which spreads the requests of different validators.
 		keys := service.ListSources()
@@ -60,10 +61,11 @@ func (service *Service) MayPeerHoldArtifact(digest wire.Digest, holders []identi
 	})
 }
 
-// ServeArtifact answers a validator, or a light gateway. That gets no model that is only proposed.
-func (service *Service) ServeArtifact(from identity.PublicKey, request artifact.Request, isLight bool) {
+// ServeArtifact answers a validator, or a light gateway. That gets only what a study of its hospital retains, and so
+// no model that is only proposed.
+func (service *Service) ServeArtifact(from identity.PublicKey, request artifact.Request, isRetained, isLight bool) {
 	digest := request.Digest
-	denial := artifact.Answer{Request: request, IsUnknown: !slices.Contains(service.GetState().ListArtifacts(), digest)}
+	denial := artifact.Answer{Request: request, IsUnknown: !isRetained}
 	if service.Artifacts.Has(digest) && (!isLight || !denial.IsUnknown) {
 		service.artifactServer.Serve(from, request)
 		return

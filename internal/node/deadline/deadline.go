@@ -36,6 +36,8 @@ type Timer struct {
 	// IsVerifyingShardSince and IsGatewayComputing describe the local work that the dropout notice waits for.
 	IsVerifyingShardSince func(start time.Time) bool
 	IsGatewayComputing    func() bool
+	// TaskDueAt is the end of the study's training time, before which check_in_timeout does not run.
+	TaskDueAt time.Time
 	// RunClock, if not nil, measures the grace period and the silence of gateways.
 	RunClock *host.RunClock
 
@@ -89,6 +91,8 @@ type Timer struct {
 	isCertificatePending func() bool
 	// submittedKind is the kind of the last notice that was submitted, or 0.
 	submittedKind protocol.PayloadKind
+	// hasIdleNotice is separate, because that notice can follow the early one.
+	hasIdleNotice bool
 }
 
 // NewTimer returns the timer of the current phase of state.
@@ -115,7 +119,7 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	}
 	now, settings := timer.host.Now(), &timer.state.Study.Settings
 	if timer.phase == protocol.PhaseCheckIn {
-		return now, now.Add(time.Duration(settings.CheckInTimeout))
+		return now, now.Add(max(0, timer.TaskDueAt.Sub(now)) + time.Duration(settings.CheckInTimeout))
 	}
 	if timer.phase == protocol.PhaseRecovery {
 		return now, now.Add(computeRecoveryTimeout(timer.state))
@@ -132,7 +136,7 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 	return now, deadline
 }
 
-// UpdateDeadline starts, pauses or expires the timer. canStart reports that a check-in is finalized or, in
+// UpdateDeadline starts, pauses or expires the timer. canStart reports that check-in has begun or, in
 // PhaseSubmit, that the roster is certified.
 func (timer *Timer) UpdateDeadline(canStart bool) {
 	now := timer.host.Now()

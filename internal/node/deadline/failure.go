@@ -62,12 +62,17 @@ func (stall *ledgerStall) update(ledger Ledger, now time.Time, elapsed time.Dura
 //
 // One notice suffices as a reason, because only one honest validator may have the evidence. A validator that has voted
 // for a result joins too, because faulty validators can let some honest ones finish and fewer than a quorum.
+//
+// With several studies, a pause needs only submit_timeout, which lets most intact rounds finish.
 func (timer *Timer) UpdateFailureNotice(hasEvidenceOfLoss, hasEnoughAnnouncedSums func() bool) {
-	if !timer.IsDue() || timer.submittedKind != 0 {
+	state := timer.state
+	isBlocking := len(state.Membership.Studies) > 0 &&
+		timer.host.Now().Sub(timer.createdAt) >= time.Duration(state.Study.Settings.SubmitTimeout)
+	if !timer.IsDue() && !isBlocking || timer.submittedKind != 0 {
 		return
 	}
-	if hasEvidenceOfLoss() || timer.shouldJoinFailureNotices(hasEnoughAnnouncedSums) ||
-		timer.state.Governance.IsPauseApproved() {
+	if state.Governance.IsPauseApproved() ||
+		timer.IsDue() && (hasEvidenceOfLoss() || timer.shouldJoinFailureNotices(hasEnoughAnnouncedSums)) {
 		timer.submitNotice(protocol.PayloadFailureNotice)
 	}
 }

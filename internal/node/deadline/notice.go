@@ -102,16 +102,21 @@ func (timer *Timer) submitEarlyNotice() {
 	}
 }
 
-// SubmitIdleNotice asks to end a round in which nobody has checked in. It leaves the deadline as it is, because a
-// check-in may still be finalized first.
+// SubmitIdleNotice asks to end a round for which round.State.CanEndForChange holds. It leaves the deadline as it is,
+// because a check-in may still be finalized first.
 func (timer *Timer) SubmitIdleNotice() {
-	if timer.submittedKind == 0 && !timer.state.Investigation.IsOpen() {
-		timer.submitNotice(protocol.PayloadIdleNotice)
+	if !timer.hasIdleNotice && timer.submittedKind != protocol.PayloadRosterNotice && !timer.state.Investigation.IsOpen() {
+		timer.hasIdleNotice = true
+		timer.sendNotice(protocol.PayloadIdleNotice)
 	}
 }
 
 func (timer *Timer) submitNotice(kind protocol.PayloadKind) {
 	timer.submittedKind = kind
+	timer.sendNotice(kind)
+}
+
+func (timer *Timer) sendNotice(kind protocol.PayloadKind) {
 	// Only an author's first notice counts, so another after a restart would only add blocks.
 	if timer.state.HasNoticeOf(identity.ValidatorIndex(timer.Self), kind) {
 		return

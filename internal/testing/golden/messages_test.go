@@ -179,6 +179,9 @@ var operations = map[string]protocol.Operation{
 	"BeginModelUpload": protocol.BeginModelUpload,
 	"GetProposedModel": protocol.GetProposedModel,
 	"ConfirmLoss":      protocol.ConfirmLoss,
+	"GetTask":          protocol.GetTask,
+	"ListStudies":      protocol.ListStudies,
+	"CheckArtifact":    protocol.CheckArtifact,
 	"ListModels":       protocol.ListModels,
 	"ReportFailure":    protocol.ReportFailure,
 

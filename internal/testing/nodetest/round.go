@@ -78,14 +78,14 @@ func (cluster *Cluster) WaitForResult(workstation *Workstation) *auditlog.RoundR
 // RequirePublished waits for the result of the round and requires the sum of exactly the plaintexts of credited.
 func (cluster *Cluster) RequirePublished(credited ...*Workstation) *auditlog.RoundResult {
 	cluster.test.Helper()
-	result, expected := cluster.WaitForResult(credited[0]), make([]int32, cluster.parameterCount)
+	result, expected := cluster.WaitForResult(credited[0]), make([]int32, credited[0].countParameters())
 	for _, workstation := range credited {
 		for index, value := range workstation.Plaintext {
 			expected[index] += value
 		}
 	}
 	aggregate := credited[0].Home.Call(credited[0].Key, protocol.Request{
-		Operation: protocol.GetArtifact, Digest: &result.AggregateDigest,
+		Operation: protocol.GetArtifact, Digest: &result.AggregateDigest, Study: credited[0].Study,
 	}).Body
 	if result.ContributionCount != len(credited) || !bytes.Equal(aggregate, field.AsBytes(expected)) {
 		cluster.test.Fatalf("result is %+v, expected the sum of %d plaintexts", result, len(credited))

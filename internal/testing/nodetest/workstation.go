@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -19,6 +20,8 @@ type Workstation struct {
 	ID   uint32
 	Key  *identity.PrivateKey
 	Home *Validator
+	// Study is the one whose round Prepare waits for.
+	Study membership.StudyID
 	// SampleCount, if not 0, replaces the constant of that name in each check-in.
 	SampleCount uint32
 	// NormLevels is sent with each upload, to any gateway.
@@ -43,19 +46,31 @@ type Workstation struct {
 // GetRound returns the round of Opening.
 func (workstation *Workstation) GetRound() uint64 { return workstation.Opening.Domain.Round }
 
+func (workstation *Workstation) countParameters() int {
+	if workstation.Study == 0 {
+		return workstation.cluster.parameterCount
+	}
+	return workstation.Opening.GetUpdateLength()
+}
+
 // NewSecretSource returns the randomness from which Prepare draws the secrets of the round.
 func (workstation *Workstation) NewSecretSource() io.Reader {
 	return rand.NewChaCha8(deriveSeed("secrets", workstation.ID, workstation.GetRound()))
 }
 
-// Prepare verifies the opening of the current round at validator and makes the check-in.
+// Prepare verifies the opening of the current or next round of Study at validator and makes the check-in.
 func (workstation *Workstation) Prepare(validator *Validator) {
 	cluster := workstation.cluster
 	workstation.Trust = submission.NewTrust(cluster.Committee, cluster.Genesis.Membership.Hospitals)
-	response := validator.Call(workstation.Key, protocol.Request{Operation: protocol.GetOpening})
+	request := protocol.Request{Operation: protocol.GetOpening, Study: workstation.Study}
+	var response *protocol.Response
 	var err error
-	workstation.Opening, err = workstation.Trust.VerifyOpening(response, 1)
-	cluster.RequireNoError(err)
+	for isOpen := false; !isOpen; request.Round = workstation.GetRound() + 1 {
+		response = validator.Call(workstation.Key, request)
+		workstation.Opening, err = workstation.Trust.VerifyOpening(response, 1)
+		cluster.RequireNoError(err)
+		isOpen = !workstation.Opening.IsPublic && workstation.Opening.GetStudyID() == workstation.Study
+	}
 	workstation.Enrollment, workstation.Update = *response.Enrollment, nil
 	workstation.Participation, err = submission.NewParticipation(workstation.Trust, workstation.Key,
 		workstation.Opening,
@@ -98,7 +113,7 @@ func (workstation *Workstation) Mask(response *protocol.Response) error {
 		return err
 	}
 	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.GetTime())))
-	plaintext := make([]int32, workstation.cluster.parameterCount)
+	plaintext := make([]int32, workstation.countParameters())
 	limit := workstation.Participation.GetCoordinateLimit()
 	for index := range plaintext {
 		plaintext[index] = random.Int32N(2*limit+1) - limit

@@ -13,7 +13,7 @@ import (
 
 // longWaitOperations may wait for most of a round. Every workstation has one pending, so they set the idle cost.
 var longWaitOperations = []protocol.Operation{
-	protocol.GetOpening, protocol.GetRoster, protocol.GetResult, protocol.GetStatus,
+	protocol.GetOpening, protocol.GetRoster, protocol.GetResult, protocol.GetStatus, protocol.GetTask,
 }
 
 // exchange is one request. Its goroutine is the connection's only writer until done is closed.

@@ -1,0 +1,95 @@
+package session
+
+import (
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// Study is what the handlers need of one study, as of the opening of the round in progress.
+type Study struct {
+	// Record is nil if the study does not exist, or if the validators withhold it from a light gateway.
+	Record *membership.Study
+	Model  wire.Digest
+	// Task is protocol.Opening.Task.
+	Task uint64
+}
+
+// findStudy returns Request.Study if the client may read it. It returns nil if the request waits or is refused. The
+// check holds for one round, so leaving also ends a request that waits.
+func (request *Request) findStudy() *Study {
+	context := request.getAccess().Context
+	if request.studyRound != context {
+		study := request.Source.FindStudy()
+		if study == nil || !request.checkReader(request.Study, study.Record) {
+			return nil
+		}
+		request.study = study
+		request.studyRound = context
+	}
+	return request.study
+}
+
+// checkReader refuses request unless the client may read record, which is study id or nil.
+func (request *Request) checkReader(id membership.StudyID, record *membership.Study) (isReader bool) {
+	isReader = request.getAccess().MayReadStudy(request.Key, record)
+	if !isReader {
+		request.Refuse(protocol.RefusalNotJoined, "study %d does not exist, or the client has not joined its current "+
+			"terms or has left; see 'fedledger study list' and 'fedledger study join'", id)
+	}
+	return isReader
+}
+
+func (request *Request) answerOpening() {
+	if request.IsRoundEnded {
+		request.answerEndedRound(request.Source.AnswerEndedOpening)
+		return
+	}
+	study := request.findStudy()
+	if study == nil {
+		return
+	}
+	openStudy, _ := request.Source.GetOpenStudy()
+	isAwaited := request.Round != 0 && !request.IsAnyStudy && study.Task <= request.Round && !study.Record.IsEnded
+	if openStudy == request.Study || !isAwaited {
+		request.Source.AnswerOpening(openStudy != request.Study)
+	}
+}
+
+func (request *Request) answerTask() {
+	if request.findStudy() != nil {
+		request.Source.AnswerTask()
+	}
+}
+
+// AcceptsTask reports whether the task entry with index and digest answers request. index is 0 if the study has none,
+// and a request that does not wait for a change is then refused.
+func (request *Request) AcceptsTask(index int64, digest wire.Digest) bool {
+	if index == 0 && request.Digest == nil && request.Start == 0 {
+		request.Refuse(protocol.RefusalInvalid, "the ledger has no tasks without a second study or a training_time")
+	}
+	return index > 0 && index >= request.Start && (request.Digest == nil || *request.Digest != digest)
+}
+
+func (request *Request) answerStudyList() { request.Source.AnswerStudyList() }
+
+func (request *Request) answerModelList() {
+	if request.findStudy() != nil {
+		request.Source.AnswerModelList()
+	}
+}
+
+func (request *Request) answerArtifactCheck() {
+	if request.findArtifactStudy() != nil {
+		request.Source.(ValidatorSource).AnswerArtifactCheck()
+	}
+}
+
+// findArtifactStudy is findStudy for a request that names an artifact.
+func (request *Request) findArtifactStudy() *Study {
+	if request.Digest == nil {
+		request.Refuse(protocol.RefusalInvalid, "the request has no digest")
+		return nil
+	}
+	return request.findStudy()
+}

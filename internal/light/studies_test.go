@@ -1,0 +1,198 @@
+package light_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/core/artifact"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var trainerArchive = bytes.Repeat([]byte("archive"), 100_000)
+
+// newStudyFixture returns a running member in a consortium whose study 0 is paused.
+func newStudyFixture(t *testing.T) *fixture {
+	fixture := newFixture(t).startMember()
+	fixture.ApproveChange(governance.Change{Kind: governance.PauseTraining})
+	return fixture
+}
+
+func (fixture *fixture) startStudy(
+	name string, parameterCount int, hospitals ...int,
+) (membership.StudyID, []*nodetest.Workstation) {
+	id := fixture.CreateStudy(nodetest.StudyOptions{
+		Name: name, Hospitals: hospitals, ParameterCount: parameterCount, Trainer: trainerArchive,
+	})
+	return id, fixture.JoinStudy(id, hospitals...)
+}
+
+func (fixture *fixture) getModel(id membership.StudyID) wire.Digest {
+	view, _ := fixture.GetSnapshot().GetStudy(id)
+	return view.Model
+}
+
+// countArtifactBytes returns what validators have sent the member of the artifact with digest.
+func (fixture *fixture) countArtifactBytes(digest wire.Digest) (sizeBytes int) {
+	for _, envelope := range fixture.Delivered {
+		if message := envelope.Message; envelope.To == memberIndex && message.Kind == wire.KindArtifact &&
+			nodetest.Decode[artifact.Answer](message.Header).Request.Digest == digest {
+			sizeBytes += len(message.Body)
+		}
+	}
+	return sizeBytes
+}
+
+func (fixture *fixture) listStudyRequests(id membership.StudyID, digests ...wire.Digest) []protocol.Request {
+	requests := []protocol.Request{
+		{Operation: protocol.GetTask, Study: id},
+		{Operation: protocol.GetOpening, Study: id},
+		{Operation: protocol.ListModels, Study: id},
+	}
+	for _, digest := range digests {
+		requests = append(requests, protocol.Request{Operation: protocol.GetArtifact, Study: id, Digest: &digest})
+	}
+	return requests
+}
+
+// requireNoAccess tries each read of study id at gateway, and also its artifacts through study 0.
+func (fixture *fixture) requireNoAccess(
+	t *testing.T, gateway *nodetest.Validator, client *nodetest.Workstation, id membership.StudyID,
+	digests ...wire.Digest,
+) {
+	t.Helper()
+	requests := fixture.listStudyRequests(id, digests...)
+	if snapshot := fixture.GetSnapshot(); snapshot.OpenStudy == id {
+		requests = append(requests, protocol.Request{Operation: protocol.GetRoster, Round: snapshot.Domain.Round})
+	}
+	for _, request := range requests {
+		if refusal := gateway.Call(client.Key, request).Refusal; refusal == nil ||
+			refusal.Code != protocol.RefusalNotJoined {
+			t.Errorf("gateway %d answers operation %d of workstation %d with %v, expected not_joined",
+				gateway.Index, request.Operation, client.ID, refusal)
+		}
+	}
+	for _, digest := range digests {
+		response := gateway.Call(client.Key, protocol.Request{Operation: protocol.GetArtifact, Digest: &digest})
+		if response.Refusal == nil {
+			t.Errorf("gateway %d serves artifact %v of study %d as one of study 0", gateway.Index, digest, id)
+		}
+	}
+	response := gateway.Call(client.Key, protocol.Request{Operation: protocol.GetOpening})
+	if opening := nodetest.Decode[protocol.Opening](response.Opening); opening.Terms != nil {
+		t.Errorf("gateway %d serves the opening of study %q as that of study 0", gateway.Index, opening.Terms.Name)
+	}
+}
+
+func (fixture *fixture) requireAccess(
+	t *testing.T, client *nodetest.Workstation, id membership.StudyID, digests ...wire.Digest,
+) {
+	t.Helper()
+	for _, request := range fixture.listStudyRequests(id, digests...) {
+		response := client.Home.Call(client.Key, request)
+		if response.Refusal != nil || request.Digest != nil && wire.HashBytes(response.Body) != *request.Digest {
+			t.Errorf("operation %d of workstation %d gets %v and %d bytes, expected its answer",
+				request.Operation, client.ID, response.Refusal, len(response.Body))
+		}
+	}
+}
+
+func TestMemberFetchesOnlyTheModelsOfItsStudies(t *testing.T) {
+	const largeParameterCount = 100_000
+	fixture := newStudyFixture(t)
+	ownID, own := fixture.startStudy("own", largeParameterCount, 0, 1, memberIndex)
+	otherID, others := fixture.startStudy("other", 31, 1, 2, 3)
+	firstModel := fixture.getModel(ownID)
+	var otherDigests []wire.Digest
+	for range 3 {
+		result := fixture.RunRound(others...)
+		otherDigests = append(otherDigests, result.ModelDigest, result.AggregateDigest)
+		result = fixture.RunRound(own...)
+		fixture.requireAccess(t, fixture.own[0], ownID, result.ModelDigest, wire.HashBytes(trainerArchive))
+		if sizeBytes := fixture.countArtifactBytes(result.ModelDigest); sizeBytes > 0 || !result.IsModelApplied {
+			t.Errorf("the member got %d bytes of the model of %+v, expected only its aggregate", sizeBytes, result)
+		}
+	}
+	if sizeBytes := fixture.countArtifactBytes(firstModel); sizeBytes > 5*largeParameterCount {
+		t.Errorf("the member got %d bytes of the first model, expected one copy", sizeBytes)
+	}
+	if sizeBytes := fixture.countArtifactBytes(wire.HashBytes(trainerArchive)); sizeBytes > len(trainerArchive)*5/4 {
+		t.Errorf("the member got %d bytes of the archive, expected one copy", sizeBytes)
+	}
+	fixture.requireNoAccess(t, fixture.member, fixture.own[0], otherID, otherDigests...)
+	for _, digest := range otherDigests {
+		request := artifact.Request{Digest: digest, Number: artifact.IndexNumber}
+		fixture.Inject(memberIndex, 1, wire.NewMessage(wire.KindArtifactRequest, request))
+		fixture.RunFor(10 * nodetest.Latency)
+		if sizeBytes := fixture.countArtifactBytes(digest); sizeBytes > 0 {
+			t.Errorf("the member got %d bytes of artifact %v of the other study, expected none", sizeBytes, digest)
+		}
+	}
+}
+
+func TestOnlyJoinedWorkstationsReadAStudyUntilTheyLeave(t *testing.T) {
+	fixture := newStudyFixture(t)
+	id, joined := fixture.startStudy("lung", 31, 0, 1, 2, memberIndex)
+	firstModel := fixture.getModel(id)
+	result := fixture.RunRound(joined...)
+	digests := []wire.Digest{firstModel, result.ModelDigest, result.AggregateDigest, wire.HashBytes(trainerArchive)}
+	outsider := fixture.others[3*hospitalSize]
+	fixture.requireNoAccess(t, outsider.Home, outsider, id, digests...)
+	fixture.requireNoAccess(t, fixture.Validators[0], outsider, id, digests...)
+	for _, group := range [][]*nodetest.Workstation{fixture.own, fixture.others[:hospitalSize]} {
+		remaining, removed := group[0], group[1]
+		gateway := remaining.Home
+		fixture.requireAccess(t, removed, id, digests...)
+		name := fixture.Genesis.Membership.Workstations[remaining.ID].Name
+		fixture.SubmitConsent(gateway.Index, membership.Consent{Study: id, Workstations: []string{name}})
+		fixture.requireAccess(t, remaining, id, digests...)
+		fixture.requireNoAccess(t, gateway, removed, id, digests...)
+
+		task := gateway.Call(remaining.Key, protocol.Request{Operation: protocol.GetTask, Study: id}).Task
+		var polled *protocol.Response
+		nodetest.OpenSession(gateway.Core, remaining.Key.GetPublicKey()).HandleRequest(
+			&protocol.Request{Operation: protocol.GetTask, Study: id, Digest: new(wire.HashBytes(task))},
+			func(response *protocol.Response) { polled = response })
+		fixture.SubmitConsent(gateway.Index, membership.Consent{Study: id, HasLeft: true})
+		fixture.requireNoAccess(t, gateway, remaining, id, digests...)
+		if polled == nil || polled.Refusal == nil || polled.Refusal.Code != protocol.RefusalNotJoined {
+			t.Errorf("the pending request has the response %+v after the hospital left, expected not_joined", polled)
+		}
+	}
+}
+
+func TestMemberServesAnEndedStudyAfterARestart(t *testing.T) {
+	fixture := newStudyFixture(t)
+	id, joined := fixture.startStudy("lung", 31, 0, 1, memberIndex)
+	result := fixture.RunRound(joined...)
+	fixture.ApproveChange(governance.Change{Kind: governance.EndStudy, Study: id})
+	fixture.member.Stop()
+	fixture.RunFor(5 * time.Second)
+	fixture.startMember()
+	fixture.requireAccess(t, fixture.own[0], id, result.ModelDigest)
+	listed := fixture.member.Call(fixture.own[0].Key, protocol.Request{Operation: protocol.ListStudies}).Studies
+	expected := protocol.StudyStatus{ID: id, Name: "lung", IsJoined: true, IsPaused: true, IsEnded: true}
+	if len(listed) != 2 || listed[1] != expected {
+		t.Errorf("the studies are %+v, expected study 0 and %+v", listed, expected)
+	}
+}
+
+func TestMemberStatesTheTrainingTimeThatRemains(t *testing.T) {
+	fixture := newStudyFixture(t)
+	hospitals := []int{0, 1, memberIndex}
+	id := fixture.CreateStudy(nodetest.StudyOptions{
+		Name: "lung", Hospitals: hospitals, ParameterCount: 31, Settings: map[string]string{"training_time": "40s"},
+	})
+	fixture.RunRound(fixture.JoinStudy(id, hospitals...)...)
+	fixture.RunFor(10 * time.Second)
+	for _, client := range []*nodetest.Workstation{fixture.others[0], fixture.own[0]} {
+		remaining := client.Home.Call(client.Key, protocol.Request{Operation: protocol.GetTask, Study: id}).Remaining
+		if (remaining - 30*time.Second).Abs() > time.Second/2 {
+			t.Errorf("gateway %d states %v, expected 30s", client.Home.Index, remaining)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/memorystore"
+	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
+)
+
+var studyHospitals = []int{0, 1, 2}
+
+// newPausedCluster returns four validators with two workstations each, whose study 0 is paused.
+func newPausedCluster(t *testing.T) *nodetest.Cluster {
+	cluster := nodetest.NewCluster(t, 4, 2)
+	cluster.ApproveChange(governance.Change{Kind: governance.PauseTraining})
+	return cluster
+}
+
+// startStudy creates and joins a study of studyHospitals. settings alternates names and values.
+func startStudy(cluster *nodetest.Cluster, name string, parameterCount int, settings ...string) []*nodetest.Workstation {
+	options := nodetest.StudyOptions{
+		Name: name, Hospitals: studyHospitals, ParameterCount: parameterCount, Settings: map[string]string{},
+		Trainer: []byte(name),
+	}
+	for pair := range slices.Chunk(settings, 2) {
+		options.Settings[pair[0]] = pair[1]
+	}
+	return cluster.JoinStudy(cluster.CreateStudy(options), studyHospitals...)
+}
+
+func TestStudiesOfDifferentSizesTakeTurnsAndSurviveAWipe(t *testing.T) {
+	cluster := newPausedCluster(t)
+	small, large := startStudy(cluster, "small", 5), startStudy(cluster, "large", 70_000)
+	for range 2 {
+		cluster.RunRound(small...)
+		cluster.RunRound(large...)
+	}
+	wiped := cluster.Validators[3]
+	wiped.Stop()
+	wiped.Disk = memorystore.New()
+	wiped.Start()
+	cluster.WaitUntil("all artifacts", func() bool {
+		status := wiped.Node.GetStatus()
+		return status.IsReady && status.Round == cluster.GetSnapshot().Domain.Round && status.MissingArtifactCount == 0
+	})
+	for _, client := range []*nodetest.Workstation{small[0], large[0]} {
+		digests := cluster.GetSnapshot().ListStudyArtifacts(client.Study)
+		for _, digest := range digests {
+			request := protocol.Request{Operation: protocol.GetArtifact, Study: client.Study, Digest: &digest}
+			if response := wiped.Call(client.Key, request); wire.HashBytes(response.Body) != digest {
+				t.Errorf("artifact %v of study %d gets %v", digest, client.Study, response.Refusal)
+			}
+		}
+	}
+}
+
+func TestIdleStudiesBackOffAndStopNoOther(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 4, 2)
+	startStudy(cluster, "idle", 7)
+	active := startStudy(cluster, "active", 5)
+	var roundCount uint64
+	firstRound := cluster.GetSnapshot().Domain.Round
+	for end := cluster.GetTime().Add(time.Minute); cluster.GetTime().Before(end); roundCount++ {
+		cluster.RunRound(active...)
+		cluster.RunFor(2 * time.Second)
+	}
+	// Study 0 is idle too. Each has at most the rounds before a backoff of 8s, 32s and 128s.
+	if emptyCount := cluster.GetSnapshot().Domain.Round - firstRound - roundCount; roundCount < 10 || emptyCount > 6 {
+		t.Errorf("a minute had %d published and %d empty rounds, expected at least 10 and at most 6",
+			roundCount, emptyCount)
+	}
+}
+
+func TestCheckInEndsItsTimeoutAfterTheDueTime(t *testing.T) {
+	const trainingTime, checkInTimeout = 40 * time.Second, 10 * time.Second
+	cluster := newPausedCluster(t)
+	// The wall clocks of two validators must not matter.
+	for index, offset := range []time.Duration{-time.Minute, time.Minute} {
+		validator := cluster.Validators[2+index]
+		validator.Stop()
+		validator.ClockOffset = offset
+		validator.Start()
+		cluster.WaitUntil("readiness", validator.Node.IsReady)
+	}
+	joined := startStudy(cluster, "lung", 5, "training_time", trainingTime.String())
+	start := cluster.GetTime()
+	cluster.RunRound(joined...)
+	if elapsed := cluster.GetTime().Sub(start); elapsed > 5*time.Second {
+		t.Errorf("a round without a missing workstation took %v, expected no wait for the due time", elapsed)
+	}
+	start = cluster.GetTime()
+	cluster.CheckIn(joined[:3]...)
+	cluster.RunFor(trainingTime + checkInTimeout/2)
+	cluster.CheckIn(joined[3:5]...)
+	cluster.Mask(joined[:5]...)
+	if elapsed := cluster.GetTime().Sub(start); (elapsed - trainingTime - checkInTimeout).Abs() > 2*time.Second {
+		t.Errorf("the roster took %v, expected %v", elapsed, trainingTime+checkInTimeout)
+	}
+	cluster.Upload(joined[:5]...)
+	cluster.RequirePublished(joined[:5]...)
+}
+
+func TestChangeDoesNotWaitForTheTrainingTime(t *testing.T) {
+	cluster := newPausedCluster(t)
+	joined := startStudy(cluster, "lung", 5, "training_time", "1h")
+	cluster.CheckIn(joined[0])
+	task := joined[0].Opening.Task
+	other := startStudy(cluster, "other", 7)
+	cluster.RunRound(other...)
+	cluster.ApproveChange(governance.Change{Kind: governance.EndStudy, Study: other[0].Study})
+	cluster.RunRound(joined...)
+	if actual := joined[0].Opening.Task; actual != task {
+		t.Errorf("the task is %d, expected %d as before the other study's rounds", actual, task)
+	}
+}
+
+func TestPauseFailsAStuckRoundThatBlocksAnotherStudy(t *testing.T) {
+	cluster := newPausedCluster(t)
+	stuck, other := startStudy(cluster, "stuck", 5), startStudy(cluster, "other", 7)
+	cluster.CheckIn(stuck...)
+	cluster.Mask(stuck...)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = slices.Contains([]wire.Kind{wire.KindShardSum, wire.KindStripe}, envelope.Message.Kind)
+	}
+	cluster.Upload(stuck...)
+	cluster.ApproveChange(governance.Change{Kind: governance.PauseTraining, Study: stuck[0].Study})
+	if result := cluster.WaitForResult(stuck[0]); result.Outcome != auditlog.OutcomeFailed {
+		t.Fatalf("the outcome is %q, expected a failure", result.Outcome)
+	}
+	cluster.Intercept = nil
+	cluster.RunRound(other...)
+}
+
+func TestProposalOfAStudyNeedsItsTrainer(t *testing.T) {
+	cluster := newPausedCluster(t)
+	change, body := nodetest.NewStudyChange(nodetest.StudyOptions{
+		Name: "lung", Hospitals: studyHospitals, ParameterCount: 5, Trainer: []byte("archive"),
+	})
+	refusal := cluster.Validators[0].UploadProposal(change, bytes.Replace(body, []byte("archive"), []byte("another"), 1)).Refusal
+	if refusal == nil || !strings.Contains(refusal.Reason, "the trainer's archive has digest") {
+		t.Fatalf("the refusal is %v, expected one of the archive", refusal)
+	}
+	proposal := cluster.Validators[0].UploadProposal(change, body).Outcome.Proposal
+	cluster.RunFor(time.Second)
+	approver := cluster.Validators[3]
+	response := approver.Call(approver.Key, protocol.Request{Operation: protocol.GetProposedModel, Proposal: proposal})
+	if !bytes.Equal(response.Body, body) {
+		t.Errorf("an approver gets %v and %d bytes, expected the model and the archive", response.Refusal,
+			len(response.Body))
+	}
+}
