@@ -1,9 +1,24 @@
 package workstation
 
-import "tavora.example/fedledger/internal/differential"
+import (
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/differential"
+)
 
-// Accounting configures the workstation's own accountant for the policy "differential". It charges each masked update
-// and never refunds one, because a release that the ledger has lost can look like an abort.
+// Accountant limits a workstation's budget over all studies with the policy "differential". It charges each masked
+// update and never refunds one, because a release that the ledger has lost can look like an abort.
+type Accountant struct{ accounts *submission.Accountant }
+
+// NewAccountant returns the Config.Accountant that all clients of one workstation must share.
+func NewAccountant(config Accounting) (*Accountant, error) {
+	accounts, err := submission.NewAccountant(submission.Accounting(config))
+	if err != nil {
+		return nil, err
+	}
+	return &Accountant{accounts}, nil
+}
+
+// Accounting configures an Accountant.
 type Accounting struct {
 	// Save durably stores the accountant's state. Without it, the client takes no part under that policy.
 	Save func(state []byte) error
@@ -11,7 +26,7 @@ type Accounting struct {
 	State []byte
 	// Unit, unless it is empty, is the only privacy_unit under which the client takes part.
 	Unit string
-	// MaxEpsilon, unless it is 0, limits the budget below the ledger's max_rho, at Delta or else at 1e-5.
+	// MaxEpsilon, unless it is 0, limits the sum over all studies, at Delta or else at 1e-5.
 	MaxEpsilon, Delta float64
 }
 
@@ -20,7 +35,8 @@ type PrivacyBudget struct {
 	// Unit is "patient" or "workstation", and ClipNorm bounds the L2 norm of its contribution.
 	Unit     string  `json:"privacy_unit"`
 	ClipNorm float64 `json:"clip_norm"`
-	// Both epsilons are rounded up, and hold at Delta.
+	// The epsilons are rounded up, and hold at Delta. TotalEpsilon is that of all studies, and the others of this one.
+	TotalEpsilon        float64 `json:"total_epsilon"`
 	SpentEpsilon        float64 `json:"spent_epsilon"`
 	MaxEpsilon          float64 `json:"max_epsilon"`
 	Delta               float64 `json:"delta"`
@@ -28,14 +44,15 @@ type PrivacyBudget struct {
 }
 
 // GetPrivacyBudget returns nil unless the round has the policy "differential". It includes the round after Mask.
-func (round *Round) GetPrivacyBudget() *PrivacyBudget {
-	budget := round.client.privacy.accountant.GetBudget(round.opening)
+func (task *Task) GetPrivacyBudget() *PrivacyBudget {
+	budget, totalRho := task.client.privacy.accountant.GetBudget(task.opening)
 	if budget == nil {
 		return nil
 	}
-	delta := round.opening.Settings.GetDelta()
+	delta := task.opening.Settings.GetDelta()
 	return &PrivacyBudget{
-		Unit: string(budget.Unit), ClipNorm: round.opening.Settings.ClipNorm, Delta: delta,
+		Unit: string(budget.Unit), ClipNorm: task.opening.Settings.ClipNorm, Delta: delta,
+		TotalEpsilon:        differential.FormatEpsilon(totalRho, delta),
 		SpentEpsilon:        differential.FormatEpsilon(budget.SpentRho, delta),
 		MaxEpsilon:          differential.FormatEpsilon(budget.MaxRho, delta),
 		RemainingRoundCount: budget.CountRemainingRounds(),

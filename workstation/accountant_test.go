@@ -3,6 +3,7 @@ package workstation
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -65,13 +66,52 @@ func TestNoRestartOrRestoredLedgerRefundsTheBudget(t *testing.T) {
 	}
 }
 
+func TestLimitCoversAllStudies(t *testing.T) {
+	config := Accounting{MaxEpsilon: differential.ComputeEpsilon(4*testRoundRho, differential.DefaultDelta)}
+	config.Save = func(state []byte) error {
+		config.State = state
+		return nil
+	}
+	newOpening := func(study membership.StudyID) *submission.Opening {
+		terms := &membership.Terms{Study: study, Plan: membership.Plan{Name: fmt.Sprint("study-", study)}}
+		return setBudget(&submission.Opening{Opening: protocol.Opening{Terms: terms}}, 0)
+	}
+	chargeAfterRestart := func(study membership.StudyID, certifiedRho differential.Decimal) error {
+		accountant := requireValue(newAccountant(config))
+		accountant.AdoptTotal(newOpening(study), certifiedRho)
+		return accountant.ChargeRound(newOpening(study))
+	}
+	if err := errors.Join(chargeAfterRestart(1, 0), chargeAfterRestart(2, 0), chargeAfterRestart(1, 0),
+		chargeAfterRestart(3, 3*testRoundRho)); err != nil {
+		t.Fatal(err)
+	}
+	requireErrorText(t, chargeAfterRestart(2, 0), "0 rounds remain")
+	requireErrorText(t, chargeAfterRestart(4, 0), "0 rounds remain")
+	otherUnit := newOpening(4)
+	otherUnit.Settings.PrivacyUnit = differential.Patient
+	requireErrorText(t, requireValue(newAccountant(config)).CheckRound(otherUnit), "is for each workstation")
+
+	// Without a limit, each study has its own budget and unit.
+	unlimited := requireValue(newAccountant(Accounting{Save: config.Save, State: config.State}))
+	if err := errors.Join(unlimited.ChargeRound(otherUnit), unlimited.ChargeRound(newOpening(1))); err != nil {
+		t.Fatal(err)
+	}
+	requireErrorText(t, unlimited.ChargeRound(newOpening(1)), "0 rounds remain")
+
+	config.State = nil // The key is in a new directory, and the roster states what other studies have cost.
+	if err := chargeAfterRestart(5, 3*testRoundRho); err != nil {
+		t.Fatal(err)
+	}
+	requireErrorText(t, chargeAfterRestart(6, 0), "0 rounds remain")
+}
+
 func TestLocalLimitsKeepTheWorkstationOut(t *testing.T) {
 	save := func([]byte) error { return nil }
 	opening := setBudget(&submission.Opening{}, 1)
 	for expected, config := range map[string]Accounting{
-		"needs Config.Accounting.Save": {},
-		"is for each patient":          {Save: save, Unit: "patient"},
-		"epsilon 0.546 of 0.7":         {Save: save, MaxEpsilon: 0.7},
+		"needs a Config.Accountant with Save": {},
+		"is for each patient":                 {Save: save, Unit: "patient"},
+		"epsilon 0.546 of 0.7":                {Save: save, MaxEpsilon: 0.7},
 	} {
 		requireErrorText(t, requireValue(newAccountant(config)).CheckRound(opening), expected)
 	}
@@ -84,10 +124,10 @@ func TestNoUpdateLeavesWithoutNoiseAndASavedCharge(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newCluster(t, 4, 1)
 			saveCount := 0
-			client := cluster.newClient(0, Config{Accounting: Accounting{Save: func([]byte) error {
+			client := cluster.newClient(0, Config{Accountant: requireValue(NewAccountant(Accounting{Save: func([]byte) error {
 				saveCount++
 				return saveErr
-			}}})
+			}}))})
 			round := requireValue(client.WaitForRound(t.Context(), 1))
 			setBudget(round.opening, 0)
 			if err := round.CheckIn(t.Context(), 1); err != nil {

@@ -20,10 +20,7 @@ var errUncertifiedName = errors.New("one gateway's refusal proves nothing until 
 func (client *Client) getLatestOpening() *submission.Opening {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	if client.round == nil {
-		return nil
-	}
-	return client.round.opening
+	return client.latestOpening
 }
 
 // recordCertifiedName takes a contribution with the signature of the client's key.
@@ -60,7 +57,7 @@ func (attempt *attempt) findCurrentName(ctx context.Context, round uint64) (stri
 	}
 	opening := client.getLatestOpening()
 	if opening == nil || opening.Domain.Round < round {
-		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: round})
+		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: round, IsAnyStudy: true})
 		if err == nil {
 			opening, err = client.trust.VerifyOpening(response, round)
 		}

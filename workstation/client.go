@@ -51,8 +51,10 @@ type Config struct {
 	// AllowedPrivacy, unless it is empty, lists the only privacy policies under which the client checks in. The
 	// hospital must also have accepted the policy.
 	AllowedPrivacy []string
-	// Accounting is required under the policy "differential".
-	Accounting Accounting
+	// Study names the study or query in which the client takes part. The default is study 0, that of the genesis file.
+	Study string
+	// Accountant is required under the policy "differential".
+	Accountant *Accountant
 	// HospitalKey is the public key of the hospital's validator or gateway. It is needed only if that key has been
 	// replaced, and the new one then accepts a weaker privacy policy.
 	HospitalKey string
@@ -64,6 +66,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Trust is the latest argument of SaveTrust in an earlier process.
 	Trust []byte
+	// RelatedTrust is the Trust of the workstation's client for another study, whose validators this one adopts.
+	RelatedTrust []byte
 	// SaveTrust durably stores the verified epochs, the validators' addresses and the receipts' checkpoints. If
 	// it fails, so does WaitForRound. Without it a restarted client trusts the validators in Genesis again.
 	SaveTrust func(trust []byte) error
@@ -76,6 +80,7 @@ type Client struct {
 	genesis         *Genesis
 	key             *identity.PrivateKey
 	hospital        string
+	study           string
 	logger          *slog.Logger
 	trust           *submission.Trust
 	trustSaver      trustSaver
@@ -88,6 +93,11 @@ type Client struct {
 	privacy         privacyRules
 	// latestCredit is the verified contribution of the highest round that the client's key has signed, or nil.
 	latestCredit atomic.Pointer[auditlog.Contribution]
+	// studyID is 0 until a certified task or opening has named study.
+	studyID atomic.Uint32
+	// latestTaskIndex is the log index of the latest task, and artifact the latest result of downloadArtifact.
+	latestTaskIndex atomic.Int64
+	artifact        atomic.Pointer[partialArtifact]
 	// historyCheckRound is the latest round in which verifyHistory has asked further gateways.
 	historyCheckRound atomic.Uint64
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
@@ -106,7 +116,10 @@ type Client struct {
 	round       *Round
 	model       []byte
 	modelDigest wire.Digest
-	// retainedModel is that of round if an earlier round has replaced model, so that Mask still finds it.
+	// latestOpening is that of any study, and latestModelDigest that of the latest round or task of the own one.
+	latestOpening     *submission.Opening
+	latestModelDigest wire.Digest
+	// retainedModel has latestModelDigest if an earlier round has replaced model, so that Mask still finds it.
 	retainedModel  []byte
 	retainedDigest wire.Digest
 	// earlyProbes is nil before the first roster.
@@ -121,6 +134,10 @@ func NewClient(config Config) (*Client, error) {
 	if config.SilenceTimeout < 0 {
 		return nil, fmt.Errorf("SilenceTimeout is %v, expected a positive duration, or 0 for the default",
 			config.SilenceTimeout)
+	}
+	study := cmp.Or(config.Study, membership.FoundingStudyName)
+	if err := membership.ValidateStudyName(study); err != nil {
+		return nil, err
 	}
 	hospital, err := findHospital(config)
 	if err != nil {
@@ -152,6 +169,7 @@ func NewClient(config Config) (*Client, error) {
 		genesis:       config.Genesis,
 		key:           config.Key.private,
 		hospital:      hospital,
+		study:         study,
 		bootstrapPeer: bootstrapPeer,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		trust:         trust,
@@ -190,35 +208,80 @@ func (client *Client) Close() {
 	client.pool.close()
 }
 
-// WaitForRound waits until a round of at least minRound is open and returns the latest one. Its check-in phase may
-// be over. Rounds are numbered from 1 and never go back, and calls that see the same round return the same value.
-// The error is a *ConflictError if the log of that round has lost one of the workstation's receipts.
+// WaitForRound waits until a round of Config.Study of at least minRound is open and returns the latest one. Its
+// check-in phase may be over. Rounds are numbered from 1 over all studies and never go back, and calls that see the
+// same round return the same value. The error is a *ConflictError if the log of that round has lost one of the
+// workstation's receipts, ErrStudyEnded, or has OutcomeRefused if the hospital has not joined the study with it.
 func (client *Client) WaitForRound(ctx context.Context, minRound uint64) (*Round, error) {
-	minRound = max(1, minRound, client.trust.GetLatestRound())
-	options := operation{
-		name: "get the opening", round: minRound, stallTimeout: client.getRoundTimeout(), watchesForRollback: true,
+	for {
+		opening, round, err := client.waitForAnyOpening(ctx, minRound)
+		if round != nil || err != nil {
+			return round, err
+		}
+		task, err := client.waitForTaskEntry(ctx, opening, nil, 0)
+		if err == nil {
+			round, err = task.WaitForRound(ctx, minRound)
+		}
+		if !errors.Is(err, ErrTaskChanged) {
+			return round, err
+		}
 	}
-	round, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (*Round, error) {
-		opening, response, err := attempt.fetchOpening(ctx, minRound)
+}
+
+// waitForAnyOpening waits for a round of any study. The Round is nil unless that is the client's.
+func (client *Client) waitForAnyOpening(ctx context.Context, minRound uint64) (*submission.Opening, *Round, error) {
+	return client.waitForOpening(ctx, protocol.Request{Round: minRound, IsAnyStudy: true}, nil)
+}
+
+// waitForOpening sends request as protocol.GetOpening. task is nil, or the one whose round the request awaits.
+func (client *Client) waitForOpening(
+	ctx context.Context, request protocol.Request, task *Task,
+) (*submission.Opening, *Round, error) {
+	type answer struct {
+		opening *submission.Opening
+		round   *Round
+	}
+	request.Round = max(1, request.Round, client.trust.GetLatestRound())
+	options := client.newWaitOperation("get the opening", request.Round, task)
+	found, err := runWithFailover(ctx, client, options, func(ctx context.Context, attempt *attempt) (answer, error) {
+		opening, response, err := attempt.fetchOpening(ctx, request)
 		if err != nil {
-			return nil, err
+			return answer{}, err
+		}
+		if !request.IsAnyStudy && !opening.IsOfStudy(client.study) {
+			// The gateway implies that the task has changed. Task.WaitForRound ends this call once that is proven.
+			<-ctx.Done()
+			return answer{}, context.Cause(ctx)
 		}
 		if err := client.checkEnrollment(response.Enrollment); err != nil {
-			return nil, err
+			return answer{}, err
 		}
 		if err := client.confirmEnrollment(attempt.target, &opening.Opening, *response.Enrollment); err != nil {
-			return nil, err
+			return answer{}, err
 		}
-		return client.enterRound(opening, response, attempt.isAtOwnGateway())
+		round, err := client.enterRound(opening, response, attempt.isAtOwnGateway())
+		return answer{opening, round}, err
 	})
+	if GetOutcome(err) == OutcomeLate {
+		return nil, nil, ErrStudyEnded
+	}
 	if err == nil {
-		err = client.verifyHistory(ctx, round)
+		err = client.verifyHistory(ctx, found.opening)
 	}
 	err = cmp.Or(err, client.saveTrust())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return round, nil
+	return found.opening, found.round, nil
+}
+
+// newWaitOperation describes a wait between rounds, which includes the training time of task unless that is nil.
+func (client *Client) newWaitOperation(name string, round uint64, task *Task) operation {
+	options := operation{name: name, round: round, stallTimeout: client.getRoundTimeout(), watchesForRollback: true}
+	if task != nil {
+		options.stallTimeout += task.GetTrainingTime()
+	}
+	return options
 }
 
 // checkEnrollment compares a validator's statement with all that the client knows by itself.
@@ -237,19 +300,32 @@ func (client *Client) checkEnrollment(enrollment *protocol.Enrollment) error {
 	return refusal
 }
 
+// enterRound returns nil for the opening of another study.
 func (client *Client) enterRound(
 	opening *submission.Opening, response *protocol.Response, isFromOwnGateway bool,
 ) (*Round, error) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
+	if membership.FindHospital(opening.Hospitals, client.hospital) < 0 {
+		return nil, fmt.Errorf("hospital %q is not a member in round %d", client.hospital, opening.Domain.Round)
+	}
+	if client.latestOpening == nil || client.latestOpening.Domain.Round < opening.Domain.Round {
+		client.latestOpening = opening
+	}
+	if !opening.IsOfStudy(client.study) {
+		return nil, nil
+	}
 	if client.round == nil || client.round.GetNumber() < opening.Domain.Round {
 		participation, err := submission.NewParticipation(client.trust, client.key, opening, *response.Enrollment)
 		if err != nil {
 			return nil, err
 		}
+		client.studyID.Store(uint32(opening.GetStudyID()))
+		client.latestModelDigest = opening.Model
 		client.round = &Round{
-			client:        client,
-			opening:       opening,
+			Task: &Task{
+				client: client, opening: opening, privacyRefusal: client.checkPrivacy(opening, response.Enrollment.Name),
+			},
 			participation: participation,
 			enrollment:    *response.Enrollment,
 			phase:         response.Phase,
@@ -257,8 +333,8 @@ func (client *Client) enterRound(
 			periodEnd:     time.Now().Add(response.Remaining),
 
 			isPhaseTrusted: isFromOwnGateway,
-			privacyRefusal: client.checkPrivacy(opening, response.Enrollment.Name),
 		}
+		client.round.round = client.round
 	}
 	return client.round, nil
 }
@@ -275,6 +351,7 @@ func (client *Client) getRoundTimeout() time.Duration {
 	}
 	// The ledger can end packing in any round, by turning on two mask layers.
 	return minStallTimeout + time.Duration(settings.CheckInTimeout+settings.SubmitTimeout+settings.RoundPeriod) +
+		time.Duration(settings.TrainingTime) +
 		membership.ComputeLongestHold(hospitals, settings, settings.GetUpdateLength(manifest))
 }
 
@@ -358,6 +435,8 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 
 		NormLimit: entry.NormLimit.GetValue(), AggregateNorm: entry.AggregateNorm, NormBudget: entry.NormBudget,
 		Evaluation: convertEvaluation(entry.Evaluation),
+
+		StudyID: uint32(entry.Study), OtherRoundCount: round - 1 - submission.GetPreviousRound(entry.RoundStudy, round),
 	}
 	if result.IsPublished {
 		result.AggregateDigest = entry.AggregateDigest.String()

@@ -7,14 +7,15 @@ import (
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // findBaseModel returns the model of an earlier round if its unchanged tensors are worth reusing, or else nil.
-func (round *Round) findBaseModel() []byte {
-	round.client.mutex.Lock()
-	base := round.client.model
-	round.client.mutex.Unlock()
-	manifest := round.opening.Manifest
+func (task *Task) findBaseModel() []byte {
+	task.client.mutex.Lock()
+	base := task.client.model
+	task.client.mutex.Unlock()
+	manifest := task.opening.Manifest
 	// A gateway copies the averaged tensors for each request, whereas all downloads of a whole model share one copy.
 	// A few kept counters, as in BatchNorm, do not justify that.
 	if manifest.GetAveragedSize() > len(base)/8*7 || !manifest.IsCanonical(base) {
@@ -37,34 +38,65 @@ func (attempt *attempt) watchDownload(ctx context.Context, download *failover.Do
 }
 
 // downloadModel gets and verifies the round's model. It takes the kept tensors from base unless that is nil.
-func (round *Round) downloadModel(ctx context.Context, attempt *attempt, base []byte) ([]byte, error) {
-	manifest := round.opening.Manifest
+func (task *Task) downloadModel(ctx context.Context, attempt *attempt, base []byte) ([]byte, error) {
+	manifest := task.opening.Manifest
 	attempt.maxBodyBytes = manifest.GetFileSize()
 	response, err := attempt.call(ctx, protocol.Request{
-		Operation: protocol.GetArtifact, Digest: &round.opening.Model, HasKeptTensors: base != nil,
+		Operation: protocol.GetArtifact, Digest: &task.opening.Model, HasKeptTensors: base != nil,
+		Study: task.opening.GetStudyID(),
 	})
 	if err != nil {
 		return nil, err
 	}
 	if base == nil || len(response.Body) == len(base) {
-		return response.Body, round.SetModel(response.Body)
+		return response.Body, task.SetModel(response.Body)
 	}
 	model, err := manifest.ReplaceAveraged(base, response.Body)
 	if err != nil {
 		return nil, err
 	}
-	err = round.SetModel(model)
+	err = task.SetModel(model)
 	if err != nil {
 		// A proposal may have replaced the kept tensors, so only a wrong whole file is the gateway's failure.
-		return round.downloadModel(ctx, attempt, nil)
+		return task.downloadModel(ctx, attempt, nil)
 	}
 	return model, nil
 }
 
+// downloadArtifact returns the verified file with digest, or nil if that is zero. The client keeps the latest one.
+func (task *Task) downloadArtifact(
+	ctx context.Context, name string, digest wire.Digest, sizeBytes int,
+) ([]byte, error) {
+	if digest == (wire.Digest{}) {
+		return nil, nil
+	}
+	if cached := task.client.artifact.Load(); cached != nil && cached.digest == digest {
+		return cached.content, nil
+	}
+	download := failover.NewDownload(time.Now(), &task.opening.Opening, task.client.hospital)
+	download.SetSize(sizeBytes)
+	remote := &remoteDownload{opening: &task.opening.Opening}
+	content, err := runWithFailover(ctx, task.client, task.newDownloadOperation(name),
+		func(ctx context.Context, attempt *attempt) ([]byte, error) {
+			return remote.fetchArtifact(attempt.watchDownload(ctx, download), attempt, digest, sizeBytes, false)
+		})
+	if err == nil {
+		task.client.artifact.Store(&partialArtifact{digest: digest, content: content})
+	}
+	return content, err
+}
+
+func (task *Task) newDownloadOperation(name string) operation {
+	return operation{
+		name: name, round: max(task.opening.Domain.Round, task.opening.Task), stallTimeout: failover.DownloadTimeout,
+		spread: failover.DownloadSpread, isDownload: true,
+	}
+}
+
 // ListTensorRules returns "averaged" or "kept" for each tensor, in the model's order. A trained file may omit the kept
 // ones.
-func (round *Round) ListTensorRules() (rules []string) {
-	for _, spec := range round.opening.Manifest.Tensors {
+func (task *Task) ListTensorRules() (rules []string) {
+	for _, spec := range task.opening.Manifest.Tensors {
 		rules = append(rules, string(spec.Rule))
 	}
 	return rules

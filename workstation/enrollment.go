@@ -74,6 +74,13 @@ func (votes *enrollmentVotes) updateDigest(digest uint64) {
 	}
 }
 
+// getConfirmedName must follow a successful confirmEnrollment.
+func (votes *enrollmentVotes) getConfirmedName() string {
+	votes.mutex.Lock()
+	defer votes.mutex.Unlock()
+	return votes.confirmed.Name
+}
+
 func (votes *enrollmentVotes) countVotes(enrollment protocol.Enrollment) (count int) {
 	for _, stated := range votes.statements {
 		if stated == enrollment {

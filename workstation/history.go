@@ -2,6 +2,7 @@ package workstation
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,19 +22,25 @@ const historySourceCount = 3
 // rewritten unnoticed. The client keeps earning credit, and asks again in each round.
 func (client *Client) GetUnverifiedRound() uint64 { return client.trust.GetUnverifiedRound() }
 
-// fetchOpening returns the verified opening of at least minRound, or a *ConflictError if its log has lost a receipt.
+// fetchOpening returns the verified opening of at least request.Round, or a *ConflictError if its log has lost a
+// receipt. Without request.IsAnyStudy, that of another study may be earlier.
 func (attempt *attempt) fetchOpening(
-	ctx context.Context, minRound uint64,
+	ctx context.Context, request protocol.Request,
 ) (*submission.Opening, *protocol.Response, error) {
 	trust := attempt.client.trust
-	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound, KnownSizes: trust.ListPinnedSizes()}
-	response, err := attempt.call(ctx, request)
+	request.Operation = protocol.GetOpening
+	request.KnownSizes = trust.ListPinnedSizes()
+	response, err := attempt.callForStudy(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	opening, err := trust.VerifyOpening(response, minRound)
+	opening, err := trust.VerifyOpening(response, 0)
 	if err != nil {
 		return nil, nil, err
+	}
+	if opening.Domain.Round < request.Round && (request.IsAnyStudy || opening.IsOfStudy(attempt.client.study)) {
+		return nil, nil, fmt.Errorf("the opening is of round %d, expected at least %d",
+			opening.Domain.Round, request.Round)
 	}
 	if evidence := trust.FindConflict(response, opening.Domain.Round); evidence != nil {
 		return nil, nil, attempt.client.recordConflict(evidence)
@@ -50,9 +57,10 @@ func (client *Client) recordConflict(evidence *auditlog.Conflict) *ConflictError
 
 // verifyHistory asks further gateways for the proofs that the opening of round has lacked. It does so once, and leaves
 // most of the check-in phase, because a workstation behind a firewall reaches none while its validator refills its log.
-func (client *Client) verifyHistory(ctx context.Context, round *Round) error {
-	if client.GetUnverifiedRound() != 0 && client.historyCheckRound.Swap(round.GetNumber()) != round.GetNumber() {
-		timeout := min(client.pool.silenceTimeout, time.Duration(round.opening.Settings.CheckInTimeout)/4)
+func (client *Client) verifyHistory(ctx context.Context, opening *submission.Opening) error {
+	round := opening.Domain.Round
+	if client.GetUnverifiedRound() != 0 && client.historyCheckRound.Swap(round) != round {
+		timeout := min(client.pool.silenceTimeout, time.Duration(opening.Settings.CheckInTimeout)/4)
 		ctx, release := client.pool.bindContext(ctx)
 		defer release()
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -68,7 +76,7 @@ func (client *Client) verifyHistory(ctx context.Context, round *Round) error {
 						return
 					}
 				}
-				client.fetchPrefixes(ctx, source, round.GetNumber())
+				client.fetchPrefixes(ctx, source, round)
 				if client.GetUnverifiedRound() == 0 || client.rollback.conflict.Load() != nil {
 					cancel()
 				}
@@ -105,7 +113,7 @@ func (client *Client) fetchPrefixes(ctx context.Context, source validator, round
 	defer single.connection.Close()
 	for err == nil && client.GetUnverifiedRound() != 0 {
 		sizes := client.trust.ListPinnedSizes()
-		_, _, err = single.fetchOpening(ctx, round)
+		_, _, err = single.fetchOpening(ctx, protocol.Request{Round: round, IsAnyStudy: true})
 		if slices.Equal(sizes, client.trust.ListPinnedSizes()) {
 			return
 		}

@@ -9,6 +9,7 @@ import (
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // ErrAlreadyMasked reports a second update in one round. Two updates under one mask reveal their difference.
@@ -75,6 +76,20 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	return update, nil
 }
 
+// SetProvenance states what the update of a later Mask signs for the log: the digest of the study's trainer if that
+// hasRunTrainer, and a public label of the training data, which may be empty.
+func (round *Round) SetProvenance(hasRunTrainer bool, dataVersion string) error {
+	provenance := protocol.Provenance{DataVersion: dataVersion}
+	if hasRunTrainer {
+		provenance.Trainer = round.getTerms().Trainer
+	}
+	err := provenance.Validate()
+	if err == nil {
+		round.provenance.Store(&provenance)
+	}
+	return err
+}
+
 // ListNormLimits returns the limit of each averaged tensor that is not tied, by name. global is from GetModel.
 // Mask divides each tensor's differences by its limit, and clips the whole to an L2 norm of 1.
 func (round *Round) ListNormLimits(global []byte) (map[string]float64, error) {
@@ -111,6 +126,8 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 		masked, err = round.participation.Mask(encoded)
 	}
 	if err == nil {
+		masked.Provenance = *cmp.Or(round.provenance.Load(), &protocol.Provenance{})
+		round.client.privacy.accountant.AdoptTotal(round.opening, round.participation.GetSpentRho())
 		err = round.client.privacy.accountant.ChargeRound(round.opening)
 	}
 	if err != nil {

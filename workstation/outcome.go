@@ -33,7 +33,8 @@ var ErrReceiptDenied = errors.New("the validators refuse the request for the rec
 
 // OutcomeError is a final negative answer. It rests on a local check, on an entry that a quorum has signed, or on
 // the refusals of more validators than can be Byzantine; one validator's claim never causes it. Behind a firewall, the
-// cause of a certified failure may be the own validator's statement, and Reason then says so.
+// cause of a certified failure may be the own validator's statement, and Reason then says so. The own hospital
+// is also believed that it takes no part in Config.Study.
 type OutcomeError struct {
 	Outcome Outcome
 	Round   uint64
@@ -64,7 +65,8 @@ func GetOutcome(err error) Outcome {
 
 // finalOutcomes holds the refusal codes that no retry can change.
 var finalOutcomes = map[protocol.RefusalCode]Outcome{
-	protocol.RefusalLate:    OutcomeLate,
-	protocol.RefusalInvalid: OutcomeRefused,
-	protocol.RefusalAborted: OutcomeRoundAborted,
+	protocol.RefusalLate:      OutcomeLate,
+	protocol.RefusalInvalid:   OutcomeRefused,
+	protocol.RefusalNotJoined: OutcomeRefused,
+	protocol.RefusalAborted:   OutcomeRoundAborted,
 }

@@ -31,13 +31,19 @@ func newPrivacyRules(config Config, hospital string) (rules privacyRules, err er
 			return rules, fmt.Errorf("hospital_key: %w", err)
 		}
 	}
-	rules.accountant, err = submission.NewAccountant(submission.Accounting(config.Accounting))
+	if config.Accountant != nil {
+		rules.accountant = config.Accountant.accounts
+		return rules, nil
+	}
+	rules.accountant, err = submission.NewAccountant(submission.Accounting{})
 	return rules, err
 }
 
 // checkPrivacy returns the result of Round.CheckPrivacy for the workstation with name.
 func (client *Client) checkPrivacy(opening *submission.Opening, name string) error {
-	if err := client.trust.CheckAcceptance(opening, client.privacy.source); err != nil {
+	source := client.privacy.source
+	source.Workstation = name
+	if err := client.trust.CheckAcceptance(opening, source); err != nil {
 		return err
 	}
 	privacy := string(opening.Settings.GetPrivacy())
@@ -64,8 +70,9 @@ func (round *Round) checkClipping(clipping model.Clipping) error {
 
 // GetPrivacy returns the round's privacy policy: "exact", "cohort", "differential", or "undecided" after the upgrade of
 // a ledger that added noise.
-func (round *Round) GetPrivacy() string { return string(round.opening.Settings.GetPrivacy()) }
+func (task *Task) GetPrivacy() string { return string(task.opening.Settings.GetPrivacy()) }
 
 // CheckPrivacy returns why the round's policy keeps this workstation out, or nil. CheckIn then has OutcomeRefused and
-// sends nothing. The usual reason is a policy that is weaker than the one that the hospital has accepted.
-func (round *Round) CheckPrivacy() error { return round.privacyRefusal }
+// sends nothing. The usual reason is a policy that is weaker than the one that the hospital has accepted, or
+// terms that it has not joined.
+func (task *Task) CheckPrivacy() error { return task.privacyRefusal }

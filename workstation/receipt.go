@@ -13,6 +13,9 @@ import (
 // Result is the certified end of a round. Digests are hexadecimal SHA-256 hashes of files.
 type Result struct {
 	Round uint64 `json:"round"`
+	// StudyID is that of the round's study. The OtherRoundCount rounds directly before it are of other studies.
+	StudyID         uint32 `json:"study_id,omitempty"`
+	OtherRoundCount uint64 `json:"other_round_count,omitempty"`
 	// IsPublished is false if the round aborted or failed. Credits stand in either case.
 	IsPublished bool `json:"published"`
 	// IsFailed reports a round that could not finish. Unlike after an abort, its aggregate may be known.

@@ -44,21 +44,21 @@ type partialArtifact struct {
 
 // newRemoteDownload selects the steps from the client's last model, if their aggregates are less than it would get
 // otherwise. A server optimizer has none, because its state is larger than the model.
-func (round *Round) newRemoteDownload() *remoteDownload {
-	opening := &round.opening.Opening
+func (task *Task) newRemoteDownload() *remoteDownload {
+	opening := &task.opening.Opening
 	download := &remoteDownload{opening: opening}
 	remainingBytes := opening.Manifest.GetFileSize()
-	if round.findBaseModel() != nil {
+	if task.findBaseModel() != nil {
 		remainingBytes = opening.Manifest.GetAveragedSize()
 	}
-	round.client.mutex.Lock()
-	defer round.client.mutex.Unlock()
+	task.client.mutex.Lock()
+	defer task.client.mutex.Unlock()
 	for index, step := range slices.Backward(opening.Steps) {
 		remainingBytes -= step.EstimateAggregateSize(&opening.Manifest)
 		if remainingBytes <= 0 || step.State != (wire.Digest{}) {
 			break
 		}
-		if base := round.client.findModel(step.Base); base != nil {
+		if base := task.client.findModel(step.Base); base != nil {
 			download.steps = opening.Steps[index:]
 			download.base = base
 			break
@@ -68,24 +68,24 @@ func (round *Round) newRemoteDownload() *remoteDownload {
 }
 
 // downloadRemoteModel is downloadModel at another hospital.
-func (round *Round) downloadRemoteModel(
+func (task *Task) downloadRemoteModel(
 	ctx context.Context, attempt *attempt, download *remoteDownload,
 ) ([]byte, error) {
 	file, err := download.applySteps(ctx, attempt)
 	if file == nil && err == nil {
-		if base := round.findBaseModel(); base != nil {
-			return round.downloadModel(ctx, attempt, base)
+		if base := task.findBaseModel(); base != nil {
+			return task.downloadModel(ctx, attempt, base)
 		}
-		sizeBytes := round.opening.Manifest.GetFileSize()
-		file, err = download.fetchArtifact(ctx, attempt, round.opening.Model, sizeBytes, false)
+		sizeBytes := task.opening.Manifest.GetFileSize()
+		file, err = download.fetchArtifact(ctx, attempt, task.opening.Model, sizeBytes, false)
 	}
 	if errors.Is(err, errMixedSources) {
-		return round.downloadRemoteModel(ctx, attempt, download)
+		return task.downloadRemoteModel(ctx, attempt, download)
 	}
 	if err != nil {
 		return nil, err
 	}
-	round.setVerifiedModel(file)
+	task.setVerifiedModel(file)
 	return file, nil
 }
 
@@ -146,6 +146,7 @@ func (download *remoteDownload) fetchArtifact(
 		download.mutex.Unlock()
 		response, err := attempt.call(ctx, protocol.Request{
 			Operation: protocol.GetArtifact, Digest: &digest, Start: int64(start), End: int64(end), IsPacked: isPacked,
+			Study: download.opening.GetStudyID(),
 		})
 		download.mutex.Lock()
 		if err == nil && len(partial.content) == start {

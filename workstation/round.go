@@ -18,8 +18,7 @@ import (
 
 // Round is the workstation's view of one round, with its secrets.
 type Round struct {
-	client        *Client
-	opening       *submission.Opening
+	*Task
 	participation *submission.Participation
 	enrollment    protocol.Enrollment
 	phase         protocol.Phase
@@ -27,7 +26,7 @@ type Round struct {
 	periodEnd     time.Time
 	// isPhaseTrusted reports that the own hospital has stated phase.
 	isPhaseTrusted bool
-	privacyRefusal error
+	provenance     atomic.Pointer[protocol.Provenance]
 	// uploadEnd is Roster.Deadline, or nil.
 	uploadEnd atomic.Pointer[time.Time]
 	// roster is the latest verified one, or nil.
@@ -60,11 +59,14 @@ type Roster struct {
 // GetNumber returns the number of the round.
 func (round *Round) GetNumber() uint64 { return round.opening.Domain.Round }
 
+// GetPreviousRound returns the number of the study's previous round, or 0. Those in between are of other studies.
+func (round *Round) GetPreviousRound() uint64 { return round.opening.PreviousRound }
+
 // GetModelDigest returns the hexadecimal SHA-256 hash of the global model that the round trains.
-func (round *Round) GetModelDigest() string { return round.opening.Model.String() }
+func (task *Task) GetModelDigest() string { return task.opening.Model.String() }
 
 // GetParameterCount returns the length of an encoded update.
-func (round *Round) GetParameterCount() int { return round.opening.GetUpdateLength() }
+func (task *Task) GetParameterCount() int { return task.opening.GetUpdateLength() }
 
 // GetWorkstationName returns the enrolled name of the workstation, as one validator stated it.
 func (round *Round) GetWorkstationName() string { return round.enrollment.Name }
@@ -97,7 +99,7 @@ func (round *Round) GetCutoffLead() time.Duration {
 func (round *Round) getUploadEnd() time.Time { return *cmp.Or(round.uploadEnd.Load(), new(time.Time)) }
 
 // IsPaused reports that the consortium has paused training, so validators refuse check-ins.
-func (round *Round) IsPaused() bool { return round.opening.IsPaused }
+func (task *Task) IsPaused() bool { return task.opening.IsPaused }
 
 // WasCheckInOpen reports whether the roster was still open when the client first saw the round, as its own
 // hospital stated it. Another hospital's statement is not believed, so it is then true, and CheckIn decides.
@@ -151,25 +153,22 @@ func (round *Round) checkEligibility() error {
 
 // GetModel returns the global model as a safetensors file, which the caller must not modify. It downloads the
 // model unless the client already holds it, and gets only what has changed if it holds that of an earlier round.
-func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
-	if model := round.getCachedModel(); model != nil {
+func (task *Task) GetModel(ctx context.Context) ([]byte, error) {
+	if model := task.getCachedModel(); model != nil {
 		return model, nil
 	}
-	options := operation{
-		name: "get the model", round: round.GetNumber(), stallTimeout: failover.DownloadTimeout,
-		spread: failover.DownloadSpread, isDownload: true,
-	}
-	download := failover.NewDownload(time.Now(), &round.opening.Opening, round.enrollment.Hospital)
-	remote := round.newRemoteDownload()
-	model, err := runWithFailover(ctx, round.client, options,
+	options := task.newDownloadOperation("get the model")
+	download := failover.NewDownload(time.Now(), &task.opening.Opening, task.client.hospital)
+	remote := task.newRemoteDownload()
+	model, err := runWithFailover(ctx, task.client, options,
 		func(ctx context.Context, attempt *attempt) ([]byte, error) {
 			ctx = attempt.watchDownload(ctx, download)
 			if attempt.isAtOwnGateway() {
-				return round.downloadModel(ctx, attempt, round.findBaseModel())
+				return task.downloadModel(ctx, attempt, task.findBaseModel())
 			}
-			return round.downloadRemoteModel(ctx, attempt, remote)
+			return task.downloadRemoteModel(ctx, attempt, remote)
 		})
-	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && round.hasMaskedUpdate() {
+	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && task.round != nil && task.round.hasMaskedUpdate() {
 		return nil, fmt.Errorf("round %d: validators refuse the model: %s", failure.Round, failure.Reason)
 	}
 	return model, err
@@ -177,30 +176,30 @@ func (round *Round) GetModel(ctx context.Context) ([]byte, error) {
 
 // SetModel replaces the download of GetModel with a copy from elsewhere, which must have the round's model digest.
 // The caller must not modify model afterwards.
-func (round *Round) SetModel(model []byte) error {
-	if err := submission.VerifyContent("model", model, round.opening.Model); err != nil {
+func (task *Task) SetModel(model []byte) error {
+	if err := submission.VerifyContent("model", model, task.opening.Model); err != nil {
 		return err
 	}
-	round.setVerifiedModel(model)
+	task.setVerifiedModel(model)
 	return nil
 }
 
-func (round *Round) setVerifiedModel(model []byte) {
-	client := round.client
+func (task *Task) setVerifiedModel(model []byte) {
+	client := task.client
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	if latestDigest := client.round.opening.Model; latestDigest != round.opening.Model {
+	if latestDigest := client.latestModelDigest; latestDigest != task.opening.Model {
 		client.retainedModel, client.retainedDigest = client.findModel(latestDigest), latestDigest
 	} else {
 		client.retainedModel = nil
 	}
-	client.model, client.modelDigest = model, round.opening.Model
+	client.model, client.modelDigest = model, task.opening.Model
 }
 
-func (round *Round) getCachedModel() []byte {
-	round.client.mutex.Lock()
-	defer round.client.mutex.Unlock()
-	return round.client.findModel(round.opening.Model)
+func (task *Task) getCachedModel() []byte {
+	task.client.mutex.Lock()
+	defer task.client.mutex.Unlock()
+	return task.client.findModel(task.opening.Model)
 }
 
 // findModel needs the mutex. It returns nil unless the client holds the model with digest.
@@ -222,7 +221,7 @@ func (round *Round) WaitForRoster(ctx context.Context) (*Roster, error) {
 	}
 	options := operation{
 		name: "get the roster", round: round.GetNumber(), proveRefusal: round.proveEnd,
-		stallTimeout: minStallTimeout + time.Duration(round.opening.Settings.CheckInTimeout), watchesForRollback: true,
+		stallTimeout: minStallTimeout + round.GetCheckInTimeout() + round.GetTrainingTime(), watchesForRollback: true,
 	}
 	var attemptCount atomic.Int64
 	roster, err := runWithFailover(ctx, round.client, options,
@@ -263,7 +262,7 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 	round.uploadEnd.Store(&deadline)
 	entry, weight, err := round.participation.VerifyRoster(response)
 	switch {
-	case errors.Is(err, submission.ErrHospitalGuilty):
+	case errors.Is(err, submission.ErrHospitalGuilty), errors.Is(err, submission.ErrHospitalLeft):
 		return nil, newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	case errors.Is(err, submission.ErrNotOnRoster):
 		return nil, newOutcomeError(OutcomeLate, round.GetNumber(), err)

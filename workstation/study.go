@@ -24,18 +24,18 @@ func convertEvaluation(entry *auditlog.Evaluation) *Evaluation {
 }
 
 // GetConfiguration returns the training configuration that a quorum of hospitals has approved.
-func (round *Round) GetConfiguration() map[string]string {
-	return maps.Clone(round.opening.Configuration)
+func (task *Task) GetConfiguration() map[string]string {
+	return maps.Clone(task.opening.Configuration)
 }
 
 // GetAppliedRoundCount returns the number of rounds that have trained the global model. Unlike the round's number, it
 // skips aborted rounds and follows a rollback, so it suits a learning rate schedule.
-func (round *Round) GetAppliedRoundCount() uint64 { return round.opening.AppliedRoundCount }
+func (task *Task) GetAppliedRoundCount() uint64 { return task.opening.AppliedRoundCount }
 
 // ListMetricNames returns the metrics that the round aggregates. A trained file reports the value of one, for the
 // global model, in the metadata key "fedledger.metric.NAME". Mask ignores all other metrics.
-func (round *Round) ListMetricNames() (names []string) {
-	for _, metric := range round.opening.Settings.ListMetrics() {
+func (task *Task) ListMetricNames() (names []string) {
+	for _, metric := range task.opening.Settings.ListMetrics() {
 		names = append(names, metric.Name)
 	}
 	return names

@@ -2,8 +2,8 @@ package workstation
 
 // ExpandTies returns global, a result of GetModel, with a copy of each tied tensor that it omits. It returns global
 // itself if the copies would exceed the limit on a model's parameters.
-func (round *Round) ExpandTies(global []byte) ([]byte, error) {
-	return round.opening.Manifest.ExpandTies(global)
+func (task *Task) ExpandTies(global []byte) ([]byte, error) {
+	return task.opening.Manifest.ExpandTies(global)
 }
 
 // ListIgnoredTensors returns the kept tensors that trained has changed, and whose changes Mask therefore ignores.

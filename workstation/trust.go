@@ -28,6 +28,12 @@ var ErrDamagedTrust = submission.ErrDamagedTrust
 // loadTrust returns all that the genesis file, the saved state and the last receipt of config prove.
 func loadTrust(config Config) (*submission.Trust, error) {
 	trust := config.Genesis.newTrust()
+	if config.RelatedTrust != nil {
+		// The client that owns that state reports its damage.
+		if err := trust.AdoptValidators(config.RelatedTrust); err != nil && !errors.Is(err, ErrDamagedTrust) {
+			return nil, fmt.Errorf("adopt the trust of another study: %w", err)
+		}
+	}
 	if config.Trust != nil {
 		err := trust.RestoreState(config.Trust)
 		if err != nil {

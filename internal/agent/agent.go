@@ -12,42 +12,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tavora.example/fedledger/internal/config"
-	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/workstation"
 )
 
 // refusalRetryDelay separates requests that validators refuse, as they do until the key is enrolled.
 const refusalRetryDelay = 10 * time.Second
 
-// Options configures Run.
-type Options struct {
-	Directory Directory
-	// Command is the trainer's program and arguments. If it is empty, the agent serves a trainer on its socket.
-	Command []string
-	// LastRound is the round after which Run returns. With 0 there is none. Each repeated round adds 1.
-	LastRound uint64
-	// Stdout receives the command's output. Stderr receives its errors and the agent's log, concurrently.
-	Stdout, Stderr io.Writer
-	// WrapRoundTripper is that of workstation.Config.
-	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
-
-	// isDirectoryOwner is set by Run, which locks Directory.
-	isDirectoryOwner bool
-	// listener, if not nil, replaces the trainer's Unix socket.
-	listener net.Listener
-}
-
+// agent serves one study.
 type agent struct {
 	Options
 	logger   *slog.Logger
@@ -61,111 +39,22 @@ type agent struct {
 	hasRunRound bool
 	// lastRecordedRound is that of the latest record, or 0.
 	lastRecordedRound uint64
-	// configuredSampleCount applies until reportedSampleCount is not 0.
-	configuredSampleCount, reportedSampleCount uint32
+	// minTaskNumber is the least number of a task that no round is known to have used.
+	minTaskNumber uint64
+	// reportedSampleCount replaces Options.SampleCount unless it is 0.
+	reportedSampleCount uint32
 	// overrunCount counts the rounds that have ended during training since the trainer last returned a model.
 	overrunCount int
 	// reportedTensorNames lists the tensors that warnOnce has logged.
 	reportedTensorNames []string
 	// held is nil unless an update of a repeated round has not been applied yet.
 	held *heldUpdate
+	// advance is nil unless a task with a training time waits for its round, or that round is in progress.
+	advance    *advanceRun
+	slots      trainerSlots
+	studyState string
 	// reporters holds the failure reports in progress.
 	reporters sync.WaitGroup
-}
-
-// Run takes part in rounds until ctx ends or options.LastRound has ended, and then returns nil.
-func Run(ctx context.Context, options Options) error {
-	options.isDirectoryOwner = true
-	agent, err := newAgent(options)
-	if err != nil {
-		return err
-	}
-	defer agent.client.Close()
-	release, err := options.Directory.acquire()
-	if err != nil {
-		return err
-	}
-	defer release()
-	if len(options.Command) > 0 {
-		agent.trainer, err = newCommandTrainer(options)
-	} else {
-		agent.trainer, err = newSocketTrainer(options.Directory, options.listener)
-		agent.logger.Info("serving a trainer", "socket", options.Directory.GetSocketPath())
-	}
-	if err != nil {
-		return err
-	}
-	defer agent.trainer.close()
-	defer startStandbySupervisor(ctx, options, agent.logger)()
-	agent.loadHeldUpdate()
-	defer agent.saveHeldUpdate()
-	if err := agent.runRounds(ctx); ctx.Err() == nil {
-		return options.Directory.saveConflict(err)
-	}
-	return nil
-}
-
-// FetchModel returns the verified global model of the latest round, which is at least minRound.
-func FetchModel(ctx context.Context, directory Directory, minRound uint64) ([]byte, error) {
-	agent, err := newAgent(Options{Directory: directory, Stderr: io.Discard})
-	if err != nil {
-		return nil, err
-	}
-	defer agent.client.Close()
-	round, err := agent.client.WaitForRound(ctx, minRound)
-	if err != nil {
-		return nil, err
-	}
-	return round.GetModel(ctx)
-}
-
-func newAgent(options Options) (*agent, error) {
-	directory := options.Directory
-	configuration, err := directory.LoadConfig()
-	if err != nil {
-		return nil, err
-	}
-	genesisFile, err := textfile.ReadFile(config.ResolvePath(string(directory), configuration.GenesisPath))
-	if err != nil {
-		return nil, fmt.Errorf("read genesis_path: %w", err)
-	}
-	genesis, err := workstation.ParseGenesis(genesisFile)
-	if err != nil {
-		return nil, err
-	}
-	key, err := workstation.LoadKey(string(directory))
-	if err != nil {
-		return nil, err
-	}
-	logger := slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel}))
-	accounting, err := options.loadAccounting(configuration)
-	if err != nil {
-		return nil, err
-	}
-	client, err := directory.newClient(workstation.Config{
-		WrapRoundTripper: options.WrapRoundTripper,
-
-		Genesis:        genesis,
-		Key:            key,
-		Hospital:       configuration.Hospital,
-		Address:        configuration.ValidatorAddress,
-		BootstrapPeer:  configuration.BootstrapPeer,
-		AllowedPrivacy: configuration.AllowedPrivacy,
-		Accounting:     accounting,
-		HospitalKey:    configuration.HospitalKey,
-		Logger:         logger,
-		SaveTrust:      options.saveTrust,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", directory.joinPath(config.FileName), err)
-	}
-	return &agent{
-		Options:               options,
-		logger:                logger,
-		client:                client,
-		ledgerID:              genesis.GetLedgerID(),
-		configuredSampleCount: configuration.SampleCount,
-	}, nil
 }
 
 // runRounds takes part in rounds, and beside that completes the records of earlier ones.
@@ -186,6 +75,10 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	}
 	agent.recordHistoryCheck()
 	agent.lastRecordedRound = lastRecord.Round
+	agent.minTaskNumber = lastRecord.Round + 1
+	if agent.canResume(lastRecord) || lastRecord.Result != nil && isPostponed(lastRecord.Result) {
+		agent.minTaskNumber = lastRecord.getTaskNumber()
+	}
 	if agent.canResume(lastRecord) {
 		// The backlog must not write a record that a participation may replace.
 		agent.backlog.removeRound(lastRecord.Round)
@@ -194,7 +87,12 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	finished := make(chan struct{})
 	group.Go(func() error { return agent.runBacklog(groupContext, finished) })
 	group.Go(func() error {
-		if err := agent.runRoundsAfter(groupContext, lastRecord); err != nil {
+		defer agent.stopAdvanceRun(context.Canceled)
+		err := agent.runRoundsAfter(groupContext, lastRecord)
+		if errors.Is(err, workstation.ErrStudyEnded) {
+			agent.recordStudyState(stateEnded)
+			agent.held = nil // No round will take it, so it must not reach the disk.
+		} else if err != nil {
 			return err
 		}
 		close(finished)
@@ -208,7 +106,8 @@ func (agent *agent) runRounds(ctx context.Context) error {
 func (agent *agent) getLastRound() uint64 { return cmp.Or(agent.LastRound, ^uint64(0)) }
 
 func (agent *agent) canResume(record *Record) bool {
-	return record.Round > 0 && record.Round <= agent.getLastRound() && record.Result == nil && record.Receipt == nil
+	return record.Round > 0 && record.getTaskNumber() <= agent.getLastRound() && record.Result == nil &&
+		record.Receipt == nil
 }
 
 func (agent *agent) runRoundsAfter(ctx context.Context, lastRecord *Record) error {
@@ -217,20 +116,23 @@ func (agent *agent) runRoundsAfter(ctx context.Context, lastRecord *Record) erro
 			return err
 		}
 	}
-	previousRound := lastRecord.Round
+	previousRound := agent.lastRecordedRound
 	if previousRound == agent.getLastRound() && slices.Contains(agent.backlog.listRounds(), previousRound) {
 		_, err := agent.waitForResult(ctx, previousRound)
 		return err
 	}
-	for previousRound < agent.getLastRound() {
-		round, err := agent.waitForRound(ctx, previousRound+1)
-		if err != nil {
+	for previousRound < agent.getLastRound() || agent.advance != nil {
+		task, err := agent.waitForTask(ctx, agent.minTaskNumber)
+		if err != nil || task.GetTaskNumber() > agent.getLastRound() {
 			return err
 		}
-		if previousRound = round.GetNumber(); previousRound <= agent.getLastRound() {
-			if err := agent.runRound(ctx, round, nil); err != nil {
-				return err
-			}
+		round, err := agent.waitForNextRound(ctx, task, previousRound+1)
+		if round == nil {
+			return err
+		}
+		previousRound = round.GetNumber()
+		if err := agent.runRound(ctx, round, nil); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -284,36 +186,62 @@ func (agent *agent) resumeFromRecord(record *Record) error {
 	return nil
 }
 
-func (agent *agent) waitForRound(ctx context.Context, minRound uint64) (*workstation.Round, error) {
-	return retryRefused(ctx, agent.logger, func() (*workstation.Round, error) {
-		defer agent.recordHistoryCheck()
-		return agent.client.WaitForRound(ctx, minRound)
-	})
+// waitForTask returns the study's current task, once that has a number of at least minNumber.
+func (agent *agent) waitForTask(ctx context.Context, minNumber uint64) (*workstation.Task, error) {
+	for {
+		task, err := agent.client.WaitForTask(ctx, minNumber)
+		agent.recordHistoryCheck()
+		if err == nil {
+			agent.recordStudyState(agent.describeTask(task))
+			return task, nil
+		}
+		if err := agent.waitAfterTaskFailure(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitAfterTaskFailure is waitAfterRefusal for a request about the study. The hospital may have left it, and its
+// trainer must then not block those of other studies.
+func (agent *agent) waitAfterTaskFailure(ctx context.Context, err error) error {
+	if refusal, isRefusal := errors.AsType[*workstation.OutcomeError](err); isRefusal {
+		agent.recordStudyState(stateRefusedPrefix + refusal.Reason)
+		agent.stopAdvanceRun(err)
+	}
+	return agent.waitAfterRefusal(ctx, err)
 }
 
 func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstation.Result, error) {
-	return retryRefused(ctx, agent.logger, func() (*workstation.Result, error) {
-		return agent.client.WaitForResult(ctx, round)
-	})
+	for {
+		result, err := agent.client.WaitForResult(ctx, round)
+		if err == nil {
+			return result, nil
+		}
+		if err := agent.waitAfterRefusal(ctx, err); err != nil {
+			return nil, err
+		}
+	}
 }
 
-// retryRefused repeats call until it succeeds or ctx ends. The client itself retries everything but refusals
-// and failures to save its trust.
-func retryRefused[T any](ctx context.Context, logger *slog.Logger, call func() (T, error)) (T, error) {
-	for {
-		value, err := call()
-		_, isConflict := errors.AsType[*workstation.ConflictError](err)
-		if err == nil || isConflict || ctx.Err() != nil {
-			return value, err
+// waitAfterRefusal returns nil once the call that failed with err should be repeated. The client itself retries
+// everything but refusals and failures to save its trust.
+func (agent *agent) waitAfterRefusal(ctx context.Context, err error) error {
+	_, isConflict := errors.AsType[*workstation.ConflictError](err)
+	if isConflict || errors.Is(err, workstation.ErrStudyEnded) || ctx.Err() != nil {
+		return err
+	}
+	message, level := "the agent cannot continue", slog.LevelError
+	if _, isRefusal := errors.AsType[*workstation.OutcomeError](err); isRefusal {
+		message = "validators refuse this workstation"
+		if agent.Study != "" {
+			level = slog.LevelDebug // A hospital may join later or leave, and recordStudyState has logged the reason.
 		}
-		message := "the agent cannot continue"
-		if _, isRefusal := errors.AsType[*workstation.OutcomeError](err); isRefusal {
-			message = "validators refuse this workstation"
-		}
-		logger.Error(message, "error", err, "retry_delay", refusalRetryDelay)
-		select {
-		case <-time.After(refusalRetryDelay):
-		case <-ctx.Done():
-		}
+	}
+	agent.logger.Log(ctx, level, message, "error", err, "retry_delay", refusalRetryDelay)
+	select {
+	case <-time.After(refusalRetryDelay):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/workstation"
 )
@@ -20,6 +22,9 @@ const (
 	// archiveInterval is the time between two moves of old records to the archive.
 	archiveInterval = time.Hour
 )
+
+// errOtherStudy reports that a round that the agent has missed is not of its study.
+var errOtherStudy = errors.New("the round is that of another study")
 
 // backlog holds the rounds whose records are incomplete. They are completed in the background, so that no old record
 // blocks a new round.
@@ -121,7 +126,9 @@ func (agent *agent) completeBacklog(ctx context.Context) error {
 func (agent *agent) completeRecord(ctx context.Context, record *Record, timeout time.Duration) (bool, error) {
 	requestContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := agent.resolveRecord(requestContext, record); err != nil {
+	if err := agent.resolveRecord(requestContext, record); errors.Is(err, errOtherStudy) {
+		return true, durable.RemoveFile(agent.Directory.getRecordPath(record.Round))
+	} else if err != nil {
 		if ctx.Err() == nil {
 			agent.logger.Info("the record is incomplete, and will be retried", "round", record.Round, "error", err)
 		}
@@ -149,6 +156,15 @@ func (agent *agent) resolveRecord(ctx context.Context, record *Record) (err erro
 	}
 	if err != nil || record.Outcome != workstation.OutcomeUnknown {
 		return err
+	}
+	record.Study = agent.Study
+	record.OtherRoundCount = record.Result.OtherRoundCount
+	if record.IsMissed {
+		studyID, err := agent.client.GetStudyID(ctx)
+		if err != nil || studyID != record.Result.StudyID {
+			return cmp.Or(err, errOtherStudy)
+		}
+		agent.missed.removeRounds(record.getStudyRoundBefore()+1, record.Round-1)
 	}
 	receipt, err := agent.client.GetReceipt(ctx, record.Round)
 	record.Outcome = workstation.GetOutcome(err)

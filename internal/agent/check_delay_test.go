@@ -52,7 +52,7 @@ func TestChecksOfAHospitalDoNotFillASlowLink(t *testing.T) {
 			WrapRoundTripper: func(inner http.RoundTripper) http.RoundTripper {
 				return delayedRoundTripper{inner, requestDelay}
 			},
-			listener: cluster.listenInMemory(cluster.getTrainerAddress(0)),
+			listen: cluster.newTrainerListener(0),
 		}
 		cluster.startInBackground(func(ctx context.Context) error { return Run(ctx, options) })
 		cluster.waitForRecord(0, lastOutageRound, OutcomeAbsent, "")
@@ -99,7 +99,7 @@ func TestLastRoundIsCheckedBeforeTheAgentExits(t *testing.T) {
 		}
 		requireNoError(t, Run(t.Context(), Options{
 			Directory: cluster.getDirectory(0), LastRound: 1, Stdout: io.Discard, Stderr: io.Discard,
-			listener: cluster.listenInMemory(cluster.getTrainerAddress(0)),
+			listen: cluster.newTrainerListener(0),
 		}))
 		if outcome := listRecords(t, cluster.getDirectory(0), 0)[0].Outcome; outcome != OutcomeAbsent {
 			t.Errorf("round 1 is %s, expected absent", outcome)

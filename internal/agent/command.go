@@ -11,11 +11,14 @@ import (
 	"sync"
 
 	"tavora.example/fedledger/internal/agent/processtree"
+	"tavora.example/fedledger/internal/agent/trainerarchive"
 )
 
 const (
 	maxStderrTailBytes = 500
 	inputFileName      = "global.safetensors"
+	evaluatedFileName  = "evaluated.safetensors"
+	codeDirectoryName  = "code"
 	outputFileName     = "trained.safetensors"
 )
 
@@ -31,7 +34,8 @@ type commandTrainer struct {
 }
 
 func newCommandTrainer(options Options) (*commandTrainer, error) {
-	if _, err := exec.LookPath(options.Command[0]); err != nil {
+	isDelivered := options.AllowedTrainer != "" && strings.HasPrefix(filepath.ToSlash(options.Command[0]), "./")
+	if _, err := exec.LookPath(options.Command[0]); err != nil && !isDelivered {
 		return nil, fmt.Errorf("trainer command: %w", err)
 	}
 	absolutePath, err := filepath.Abs(string(options.Directory))
@@ -40,6 +44,7 @@ func newCommandTrainer(options Options) (*commandTrainer, error) {
 
 func (*commandTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
 func (*commandTrainer) reportOutcome(uint64)                             {}
+func (trainer *commandTrainer) waitUntilIdle()                           { trainer.cleanup.Wait() }
 func (trainer *commandTrainer) close()                                   { trainer.cleanup.Wait() }
 
 // removeFiles empties the exchange directory once no process of the latest run can write to it.
@@ -60,8 +65,7 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 		return nil, err
 	}
 	defer trainer.cleanup.Go(trainer.removeFiles)
-	err = os.WriteFile(filepath.Join(runDirectory, inputFileName), task.model, 0o600)
-	if err != nil {
+	if err := task.writeFiles(runDirectory); err != nil {
 		return nil, err
 	}
 	if err := trainer.runCommand(ctx, task, runDirectory); err != nil {
@@ -79,6 +83,22 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 	return task.readTrainedFile(file, information.Size())
 }
 
+// writeFiles unpacks the archive for each run, so that no run changes the code of the next.
+func (task task) writeFiles(runDirectory string) error {
+	err := os.WriteFile(filepath.Join(runDirectory, inputFileName), task.model, 0o600)
+	if err == nil && task.evaluatedModel != nil {
+		err = os.WriteFile(filepath.Join(runDirectory, evaluatedFileName), task.evaluatedModel, 0o600)
+	}
+	if err != nil || task.archive == nil {
+		return err
+	}
+	codeDirectory := filepath.Join(runDirectory, codeDirectoryName)
+	if err := os.Mkdir(codeDirectory, 0o700); err != nil {
+		return err
+	}
+	return trainerarchive.Unpack(task.archive, codeDirectory)
+}
+
 // runCommand returns once the command has exited or ctx has ended. All its processes then end in the background.
 func (trainer *commandTrainer) runCommand(ctx context.Context, task task, runDirectory string) error {
 	environment := append(os.Environ(),
@@ -90,10 +110,18 @@ func (trainer *commandTrainer) runCommand(ctx context.Context, task task, runDir
 	for _, field := range task.studyFields {
 		environment = append(environment, field.variable+"="+field.value)
 	}
+	if task.evaluatedModel != nil {
+		environment = append(environment, "FEDLEDGER_EVALUATED_MODEL="+filepath.Join(runDirectory, evaluatedFileName))
+	}
+	workingDirectory := ""
+	if task.archive != nil {
+		workingDirectory = filepath.Join(runDirectory, codeDirectoryName)
+	}
 	var stderrTail tailWriter
 	tree, err := processtree.Start(processtree.Command{
 		Arguments: trainer.options.Command, Environment: environment, OutputDirectory: runDirectory,
-		Stdout: trainer.options.Stdout, Stderr: io.MultiWriter(&stderrTail, trainer.options.Stderr),
+		WorkingDirectory: workingDirectory,
+		Stdout:           trainer.options.Stdout, Stderr: io.MultiWriter(&stderrTail, trainer.options.Stderr),
 	})
 	if err != nil {
 		return fmt.Errorf("start the command: %w", err)

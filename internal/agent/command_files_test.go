@@ -17,8 +17,9 @@ const saveOnSignalScript = `trap 'echo late > "$FEDLEDGER_OUTPUT"; : > saved; ex
 func newScriptTrainer(t *testing.T, directory Directory, script string) *commandTrainer {
 	requireNoError(t, os.MkdirAll(directory.getExchangePath(), 0o700))
 	trainer, err := newCommandTrainer(Options{
-		Directory: directory, Command: []string{"sh", "-c", `cd "$0"; ` + script, string(directory)},
-		Stdout: io.Discard, Stderr: io.Discard,
+		Directory:   directory,
+		StudyConfig: StudyConfig{Command: []string{"sh", "-c", `cd "$0"; ` + script, string(directory)}},
+		Stdout:      io.Discard, Stderr: io.Discard,
 	})
 	requireNoError(t, err)
 	t.Cleanup(trainer.close)

@@ -21,8 +21,9 @@ for step in $(seq 1800); do sleep 0.1; done' > /dev/null 2>&1 &); until [ -s pid
 func runWorkerScript(ctx context.Context, t *testing.T, directory, lastCommand string) {
 	requireNoError(t, os.Mkdir(Directory(directory).getExchangePath(), 0o700))
 	trainer, err := newCommandTrainer(Options{
-		Directory: Directory(directory), Command: []string{"sh", "-c", workerScript + lastCommand, directory},
-		Stdout: io.Discard, Stderr: io.Discard,
+		Directory:   Directory(directory),
+		StudyConfig: StudyConfig{Command: []string{"sh", "-c", workerScript + lastCommand, directory}},
+		Stdout:      io.Discard, Stderr: io.Discard,
 	})
 	requireNoError(t, err)
 	defer trainer.close()

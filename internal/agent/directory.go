@@ -16,7 +16,6 @@ import (
 	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
-	"tavora.example/fedledger/internal/membership"
 )
 
 const configVersion = 1
@@ -33,6 +32,7 @@ const configVersion = 1
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
 //	trainer/           mode 0700: what the trainer keeps between rounds
 //	exchange/          mode 0700: the trainer's socket or files; emptied when the agent starts and stops
+//	studies/NAME/      for each study but study 0: its own files from trust.json on, apart from the budget
 type Directory string
 
 // Config is the content of a workstation's config.toml.
@@ -49,11 +49,16 @@ type Config struct {
 	Delta            float64    `toml:"delta" comment:"The delta of max_epsilon, or 0 for 1e-5."`
 	HospitalKey      string     `toml:"hospital_key" comment:"The hospital's public key. Needed only if it was replaced, and the new one accepts a weaker privacy policy."`
 	LogLevel         slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+
+	DataVersion        string `toml:"data_version" comment:"If not empty, a public label of the training data, which each contribution signs."`
+	MaxRunningTrainers int    `toml:"max_running_trainers" comment:"The number of studies whose trainers run at once."`
+	// Studies is omitted, so that a user can append its tables.
+	Studies map[string]StudyConfig `toml:"studies,omitempty"`
 }
 
 // GetDefaultConfig returns the values of keys that a file omits.
 func GetDefaultConfig() Config {
-	return Config{Version: configVersion, GenesisPath: "genesis.json", LogLevel: slog.LevelInfo}
+	return Config{Version: configVersion, GenesisPath: "genesis.json", LogLevel: slog.LevelInfo, MaxRunningTrainers: 1}
 }
 
 func (configuration Config) validate() error {
@@ -65,11 +70,10 @@ func (configuration Config) validate() error {
 		return errors.New("genesis_path is empty")
 	case configuration.ValidatorAddress != "" && addressErr != nil:
 		return fmt.Errorf("validator_address is %q, expected host:port", configuration.ValidatorAddress)
-	case configuration.SampleCount > membership.MaxSampleCount:
-		return fmt.Errorf("sample_count is %d, expected at most %d",
-			configuration.SampleCount, membership.MaxSampleCount)
+	case configuration.MaxRunningTrainers < 1:
+		return fmt.Errorf("max_running_trainers is %d, expected at least 1", configuration.MaxRunningTrainers)
 	}
-	return nil
+	return StudyConfig{SampleCount: configuration.SampleCount, DataVersion: configuration.DataVersion}.validate()
 }
 
 // Initialize creates the key and config.toml unless they exist. It returns the public key and the paths of the
@@ -138,7 +142,8 @@ func (directory Directory) joinPath(name string) string {
 func (directory Directory) acquire() (release func(), err error) {
 	unlock, err := durable.LockDirectory(string(directory), durable.ExclusiveLock)
 	if err != nil {
-		return nil, fmt.Errorf("lock %s, which another agent may be using: %w", directory, err)
+		return nil, fmt.Errorf("lock %s, which another agent may be using (one agent serves several studies "+
+			"if config.toml has a table [studies.NAME] for each): %w", directory, err)
 	}
 	release = func() {
 		_ = directory.removeExchangeFiles() // The next start reports a failure.

@@ -183,9 +183,10 @@ func (cluster *testCluster) startAgent(index int, command ...string) (stop func(
 	logFile, err := os.Create(cluster.getLogPath(index))
 	requireNoError(cluster.t, err)
 	options := Options{
-		Directory: cluster.getDirectory(index), Command: command, Stdout: io.Discard, Stderr: logFile,
+		Directory: cluster.getDirectory(index), StudyConfig: StudyConfig{Command: command},
+		Stdout: io.Discard, Stderr: logFile,
 		WrapRoundTripper: cluster.firewalls[index].WrapRoundTripper,
-		listener:         cluster.listenInMemory(cluster.getTrainerAddress(index)),
+		listen:           cluster.newTrainerListener(index),
 	}
 	return cluster.startInBackground(func(ctx context.Context) error {
 		return errors.Join(Run(ctx, options), logFile.Close())

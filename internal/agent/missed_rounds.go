@@ -80,13 +80,13 @@ func (missed *missedRounds) listIntervals() []RoundInterval {
 	return slices.Clone(missed.intervals)
 }
 
-// removeLastRound removes round, which is the last of its interval.
-func (missed *missedRounds) removeLastRound(round uint64) {
+// removeRounds removes the rounds from first to last, which is the last of its interval.
+func (missed *missedRounds) removeRounds(first, last uint64) {
 	missed.mutex.Lock()
 	defer missed.mutex.Unlock()
 	for index := range missed.intervals {
-		if missed.intervals[index].Last == round {
-			missed.intervals[index].Last--
+		if missed.intervals[index].Last == last {
+			missed.intervals[index].Last = first - 1
 		}
 	}
 	missed.intervals = slices.DeleteFunc(missed.intervals, func(interval RoundInterval) bool {
@@ -189,7 +189,7 @@ func (agent *agent) queueMissedRound() error {
 	_, err := os.Stat(agent.Directory.getRecordPath(interval.Last))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = agent.Directory.saveRecord(&Record{
-			Version: recordVersion, LedgerID: agent.ledgerID, Round: interval.Last,
+			Version: recordVersion, LedgerID: agent.ledgerID, Round: interval.Last, Study: agent.Study,
 			Outcome: workstation.OutcomeUnknown, Reason: missedRoundReason, IsMissed: true,
 			PreviousRound: interval.First - 1, UncheckedRounds: []RoundInterval{interval},
 		})
@@ -199,6 +199,6 @@ func (agent *agent) queueMissedRound() error {
 	}
 	// runRound reads the two in the opposite order, so its record has the round in at least one.
 	agent.backlog.addRounds(interval.Last)
-	agent.missed.removeLastRound(interval.Last)
+	agent.missed.removeRounds(interval.Last, interval.Last)
 	return nil
 }

@@ -9,19 +9,17 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-// loadAccounting keeps the budget apart from trust.json, which the agent drops if it is damaged.
-func (options Options) loadAccounting(configuration Config) (workstation.Accounting, error) {
-	path := options.Directory.joinPath("privacy-budget.json")
-	accounting := workstation.Accounting{
+// loadAccountant keeps the budget apart from trust.json, which the agent drops if it is damaged.
+func (directory Directory) loadAccountant(configuration Config) (*workstation.Accountant, error) {
+	path := directory.joinPath("privacy-budget.json")
+	state, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return workstation.NewAccountant(workstation.Accounting{
 		Unit: configuration.PrivacyUnit, MaxEpsilon: configuration.MaxEpsilon, Delta: configuration.Delta,
-		Save: func(state []byte) error { return durable.ReplaceFile(path, state, 0o600) },
-	}
-	var err error
-	accounting.State, err = os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return accounting, nil
-	}
-	return accounting, err
+		State: state, Save: func(state []byte) error { return durable.ReplaceFile(path, state, 0o600) },
+	})
 }
 
 // recordBudget follows the charge for an update.

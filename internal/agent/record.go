@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,11 +30,16 @@ const (
 
 // Record states what became of one round at this workstation.
 type Record struct {
-	Version  int                 `json:"version"`
-	LedgerID string              `json:"ledger_id"`
-	Round    uint64              `json:"round"`
-	Outcome  workstation.Outcome `json:"outcome"`
-	Reason   string              `json:"reason,omitempty"`
+	Version  int    `json:"version"`
+	LedgerID string `json:"ledger_id"`
+	Round    uint64 `json:"round"`
+	// Study is empty for study 0. TaskNumber is 0 if it equals Round, or if the agent has missed the round.
+	Study      string `json:"study,omitempty"`
+	TaskNumber uint64 `json:"task,omitempty"`
+	// OtherRoundCount rounds directly before this one are of other studies.
+	OtherRoundCount uint64              `json:"other_round_count,omitempty"`
+	Outcome         workstation.Outcome `json:"outcome"`
+	Reason          string              `json:"reason,omitempty"`
 	// ReportedSampleCount is the latest count that the trainer has reported, in this round or an earlier one.
 	ReportedSampleCount uint32               `json:"reported_sample_count,omitempty"`
 	UpdatedAt           time.Time            `json:"updated_at,omitzero"`
@@ -59,6 +65,27 @@ type Record struct {
 	// epochsError is the failed read of the file of unreadEpochsDigest. Receipt then lacks its epoch proofs.
 	epochsError        error
 	unreadEpochsDigest wire.Digest
+}
+
+// getTaskNumber returns the number by which the trainer knows the round.
+func (record *Record) getTaskNumber() uint64 { return cmp.Or(record.TaskNumber, record.Round) }
+
+// getStudyRoundBefore returns the previous round of the record's study, or 0.
+func (record *Record) getStudyRoundBefore() uint64 { return record.Round - record.OtherRoundCount - 1 }
+
+// isInterleaved reports that the ledger has rounds of other studies.
+func (record *Record) isInterleaved() bool { return record.Study != "" || record.OtherRoundCount != 0 }
+
+// loadTaskRecord is loadRecord for the last round of a task.
+func (directory Directory) loadTaskRecord(number uint64) (*Record, error) {
+	rounds, err := directory.listRecordRounds()
+	start, _ := slices.BinarySearch(rounds, number)
+	for _, round := range slices.Backward(rounds[start:]) {
+		if record, err := directory.loadRecord(round, nil); err != nil || record.getTaskNumber() == number {
+			return record, err
+		}
+	}
+	return nil, cmp.Or(err, fs.ErrNotExist)
 }
 
 func (directory Directory) getRecordPath(round uint64) string {
@@ -131,9 +158,15 @@ func (directory Directory) IterateRecords(maxCount uint64) iter.Seq2[*Record, er
 				yield(nil, err)
 				return
 			}
-			for missing := previousRound + 1; missing < round; missing++ {
+			firstMissing := previousRound + 1
+			if record.isInterleaved() {
+				// Only the last missing round is known to be the study's. The agent's checks find the earlier ones.
+				firstMissing = max(firstMissing, record.getStudyRoundBefore())
+			}
+			for missing := firstMissing; missing <= record.getStudyRoundBefore(); missing++ {
 				standIn := describeMissingRecord(missing, record, archive)
 				standIn.LedgerID = last.LedgerID
+				standIn.Study = last.Study
 				if !yield(standIn, nil) {
 					return
 				}
@@ -159,6 +192,12 @@ func describeMissingRecord(round uint64, next *Record, archive *archiveReader) *
 		}
 	}
 	return &Record{Version: recordVersion, Round: round, Outcome: OutcomeAbsent, Reason: missedRoundReason}
+}
+
+// HasRecords is true unless the directory is known to have none.
+func (directory Directory) HasRecords() bool {
+	rounds, err := directory.listRecordRounds()
+	return len(rounds) > 0 || err != nil
 }
 
 // listRecordRounds returns the rounds that have a record file, in ascending order.
@@ -188,8 +227,15 @@ func (directory Directory) findRecordRange(
 		return 0, nil, nil, err
 	}
 	lastRound := rounds[len(rounds)-1]
+	last, err = directory.loadRecord(lastRound, nil)
+	if err != nil {
+		return 0, nil, nil, err
+	}
 	if maxCount != 0 && maxCount <= lastRound {
 		firstRound = lastRound - maxCount + 1
+		if last.isInterleaved() {
+			firstRound = min(firstRound, rounds[max(len(rounds)-int(maxCount), 0)])
+		}
 	}
 	oldestRound := rounds[0]
 	if firstRound < rounds[max(len(rounds)-keptRecordCount, 0)] {
@@ -199,6 +245,5 @@ func (directory Directory) findRecordRange(
 			return 0, nil, nil, err
 		}
 	}
-	last, err = directory.loadRecord(lastRound, nil)
-	return max(firstRound, oldestRound), last, archive, err
+	return max(firstRound, oldestRound), last, archive, nil
 }

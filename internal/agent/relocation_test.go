@@ -182,8 +182,18 @@ func (cluster *testCluster) submitAction(index int, action governance.Action) *g
 // applyChange has hospitals 1 to 3 apply change, and returns the last round before it takes effect.
 func (cluster *testCluster) applyChange(change governance.Change) (round uint64) {
 	cluster.t.Helper()
+	return cluster.applyChangeWithFile(change, nil)
+}
+
+func (cluster *testCluster) applyChangeWithFile(change governance.Change, file []byte) (round uint64) {
+	cluster.t.Helper()
 	motion := &governance.Motion{Change: change, ExpiresUnixMillis: time.Now().Add(time.Hour).UnixMilli()}
-	id := cluster.submitAction(1, governance.Action{Propose: motion}).Proposal
+	proposer := cluster.newOperator(1)
+	_, err := proposer.WaitUntilReady(cluster.t.Context(), 0)
+	requireNoError(cluster.t, err)
+	outcome, err := proposer.SubmitAction(cluster.t.Context(), &governance.Action{Propose: motion}, file)
+	requireNoError(cluster.t, err)
+	id := outcome.Proposal
 	for _, index := range []int{2, 3} {
 		client := cluster.newOperator(index)
 		waitUntil(cluster.t, "the proposal is executed", func() bool {

@@ -19,30 +19,30 @@ type heldUpdate struct {
 	trained []byte
 }
 
-func listStudyValues(round *workstation.Round) (values []string) {
-	for _, field := range listStudyFields(round) {
+func (agent *agent) listStudyValues(source *workstation.Task) (values []string) {
+	for _, field := range listStudyFields(source) {
 		values = append(values, field.value)
 	}
-	return values
+	return append(values, source.GetTrainerDigest(), agent.AllowedTrainer, agent.DataVersion)
 }
 
 // holdCreditedUpdate does nothing without a receipt. A trainer that was not told of a credit handles the loss itself,
 // so a second submission could double its data.
 func (work *participation) holdCreditedUpdate(isResultUnknown bool) {
 	if work.record.Receipt != nil && work.trained != nil {
-		work.held = &heldUpdate{work.record.Round, listStudyValues(work.round), isResultUnknown, work.trained}
+		work.held = &heldUpdate{work.record.Round, work.listStudyValues(work.round.Task), isResultUnknown, work.trained}
 	}
 }
 
-// dropOutdatedUpdate keeps the held update only if round has the same task, so a proposal has changed nothing of it.
-func (agent *agent) dropOutdatedUpdate(ctx context.Context, round *workstation.Round) {
+// dropOutdatedUpdate keeps the held update only if source has the same values, so no proposal has changed them.
+func (agent *agent) dropOutdatedUpdate(ctx context.Context, source *workstation.Task) {
 	held := agent.held
 	if held == nil {
 		return
 	}
-	isSameTask := slices.Equal(held.StudyValues, listStudyValues(round))
+	isSameTask := slices.Equal(held.StudyValues, agent.listStudyValues(source))
 	switch {
-	case held.IsResultUnknown && isSameTask && held.Round < round.GetNumber():
+	case held.IsResultUnknown && isSameTask && held.Round < source.GetTaskNumber():
 		result, err := agent.client.WaitForResult(ctx, held.Round)
 		if err == nil && result.IsRepeated {
 			held.IsResultUnknown = false

@@ -79,7 +79,7 @@ func TestRepeatedLastRoundIsAppliedBeforeTheAgentExits(t *testing.T) {
 		for index := range hospitalCount {
 			options := Options{
 				Directory: cluster.getDirectory(index), LastRound: 1, Stderr: io.Discard,
-				listener: cluster.listenInMemory(cluster.getTrainerAddress(index)),
+				listen: cluster.newTrainerListener(index),
 			}
 			go func() { exits <- Run(t.Context(), options) }()
 			clients = append(clients, cluster.newSocketClient(index))

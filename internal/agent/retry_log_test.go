@@ -22,7 +22,7 @@ func TestOnlyARefusalIsLoggedAsOne(t *testing.T) {
 			defer cancel()
 			var log strings.Builder
 			logger := slog.New(slog.NewTextHandler(&log, nil))
-			_, err := retryRefused(ctx, logger, func() (int, error) { return 0, failure })
+			err := (&agent{logger: logger}).waitAfterRefusal(ctx, failure)
 			if strings.Contains(log.String(), "validators refuse") != isRefusal {
 				t.Errorf("the log of %q is %q, expected a refusal: %t", err, log.String(), isRefusal)
 			}

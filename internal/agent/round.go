@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -15,12 +14,17 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-// SampleCountKey is the metadata key under which a trained file may report its number of training samples.
-const SampleCountKey = "fedledger.sample_count"
+// Metadata keys under which a trained file may report its number of training samples and the version of its data.
+const (
+	SampleCountKey = "fedledger.sample_count"
+	dataVersionKey = "fedledger.data_version"
+)
 
 var (
 	errRoundEnded = errors.New("the round ended")
-	errRunTimeout = errors.New("the timeout of a run without a sample count passed")
+	// errRoundPostponed ends a round that leaves its task, and the trainer's result, to a later one.
+	errRoundPostponed = fmt.Errorf("%w for a governance change", errRoundEnded)
+	errRunTimeout     = errors.New("the timeout of a run without a sample count passed")
 	// errOutcomeUnknown reports a round that ended during the submission, which it may or may not have credited.
 	errOutcomeUnknown = errors.New("the round ended before the receipt arrived")
 )
@@ -44,6 +48,10 @@ type participation struct {
 	// checkedInCount is the sample count of the check-in, or 0 before one has started.
 	checkedInCount    uint32
 	hasStartedTrainer bool
+	// releaseTrainer lets the trainer of another study run.
+	releaseTrainer func()
+	// advanceResult is the file of an advanceRun, or nil.
+	advanceResult []byte
 	// trained is the file that was masked.
 	trained []byte
 	// isFileRefused reports a failure whose reason may quote the trained file.
@@ -63,31 +71,38 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		result, err = agent.waitForResult(roundContext, round.GetNumber())
 		if err == nil {
 			err = errRoundEnded
+			if isPostponed(result) {
+				err = errRoundPostponed
+			}
 		}
 		cancel(err)
 	})
 
-	gap := findGap(agent.lastRecordedRound, round.GetNumber())
+	gap := findGap(agent.lastRecordedRound, round.GetPreviousRound()+1)
 	uncheckedRounds := append(agent.missed.listIntervals(), gap...)
 	// After a start or a gap, a process whose records are lost may have taken part in this round.
 	mayBeCredited := !round.IsPaused() && (!agent.hasRunRound || gap != nil)
 	agent.hasRunRound = true
 	record := &Record{
-		Version: recordVersion, LedgerID: agent.ledgerID, Round: round.GetNumber(),
+		Version: recordVersion, LedgerID: agent.ledgerID, Round: round.GetNumber(), Study: agent.Study,
 		Outcome: workstation.OutcomeUnknown, ReportedSampleCount: agent.reportedSampleCount,
 		PendingRounds: agent.backlog.listRounds(), PreviousRound: agent.lastRecordedRound,
-		UncheckedRounds: uncheckedRounds,
+		UncheckedRounds: uncheckedRounds, OtherRoundCount: round.GetNumber() - round.GetPreviousRound() - 1,
 	}
+	if round.GetTaskNumber() != record.Round {
+		record.TaskNumber = round.GetTaskNumber()
+	}
+	agent.minTaskNumber = record.Round + 1
 	if earlierRecord != nil {
 		record.PreviousRound = earlierRecord.PreviousRound
 	}
 	agent.lastRecordedRound = record.Round
 	work := &participation{
 		agent: agent, round: round, record: record, earlierRecord: earlierRecord, startedAt: time.Now(),
-		agentContext: ctx, roundContext: roundContext,
+		agentContext: ctx, roundContext: roundContext, releaseTrainer: func() {},
 	}
-	agent.dropOutdatedUpdate(roundContext, round)
 	err := work.contribute()
+	work.releaseTrainer()
 	failure, isFinal := errors.AsType[*workstation.OutcomeError](err)
 	switch {
 	case err == nil:
@@ -95,6 +110,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	case ctx.Err() != nil:
 		return err
 	case errors.Is(err, errOutcomeUnknown):
+		agent.stopAdvanceRun(errRoundEnded)
 		return work.finishRound(ctx, result, gap)
 	case (isFinal || errors.Is(err, errRoundEnded)) && work.isEarlierRecordValid():
 		agent.logger.Warn("cannot contribute to the round that the restart interrupted", "error", err)
@@ -123,7 +139,13 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	if err := agent.Directory.saveRecord(record); err != nil {
 		return err
 	}
-	agent.trainer.reportOutcome(record.Round)
+	if record.Outcome == workstation.OutcomeRoundAborted && round.GetTrainingTime() > 0 {
+		workers.Wait()
+	}
+	if !errors.Is(context.Cause(roundContext), errRoundPostponed) || work.trained != nil {
+		agent.stopAdvanceRun(errRoundEnded)
+	}
+	work.reportOutcome()
 	if work.hasStartedTrainer && work.checkedInCount == 0 {
 		work.startRoundTimer()
 	}
@@ -135,11 +157,21 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	return work.finishRound(ctx, result, gap)
 }
 
+// reportOutcome leaves the trainer waiting if a later round takes its result.
+func (work *participation) reportOutcome() {
+	if work.advance == nil {
+		work.trainer.reportOutcome(work.record.getTaskNumber())
+	}
+}
+
 // finishRound completes the record, which is on the disk, or leaves that to the backlog. missed is the gap before it.
 func (work *participation) finishRound(ctx context.Context, result *workstation.Result, missed []RoundInterval) error {
 	agent, record := work.agent, work.record
-	defer agent.trainer.reportOutcome(record.Round)
+	defer work.reportOutcome()
 	if result != nil {
+		if isPostponed(result) && work.round.GetTrainingTime() > 0 {
+			agent.minTaskNumber = record.getTaskNumber()
+		}
 		defer work.updateHeldUpdate(result)
 	}
 	if record.IsMissed {
@@ -163,18 +195,23 @@ func (work *participation) finishRound(ctx context.Context, result *workstation.
 // contribute sets the record's receipt. Its error is an *OutcomeError or errOutcomeUnknown or wraps errRoundEnded,
 // unless the agent is stopping or the disk has failed.
 func (work *participation) contribute() error {
-	switch {
-	case work.round.CheckPrivacy() != nil:
-		return work.newFailure(workstation.OutcomeRefused, work.round.CheckPrivacy().Error())
+	switch refusal := work.checkTask(work.round.Task); {
+	case refusal != nil:
+		return work.newFailure(workstation.OutcomeRefused, refusal.Error())
 	case work.round.IsPaused():
 		return work.newFailure(OutcomeAbsent, "the consortium has paused training")
 	case !work.round.WasCheckInOpen():
 		return work.newFailure(OutcomeAbsent, "the roster was sealed before the agent saw the round")
 	}
 	var hasReturned bool
-	if work.held == nil {
+	if work.advance != nil {
+		if err := work.takeAdvanceResult(); err != nil {
+			return err
+		}
+	} else if work.held == nil {
 		var err error
-		if hasReturned, err = work.trainer.waitUntilAvailable(work.roundContext); err != nil {
+		hasReturned, work.releaseTrainer, err = work.reserveTrainer(work.roundContext)
+		if err != nil {
 			return work.newFailure(OutcomeAbsent, err.Error())
 		}
 	}
@@ -235,6 +272,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		}
 	}
 	trained, err := work.trainModel(ctx)
+	work.releaseTrainer()
 	if err != nil {
 		return nil, err
 	}
@@ -254,7 +292,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("%w before the roster arrived", context.Cause(ctx))
 	}
-	update, err := work.round.Mask(trained)
+	update, err := work.maskUpdate(trained)
 	work.isFileRefused = err != nil
 	if err == nil {
 		work.record.Clipping = update.GetClipping()
@@ -277,39 +315,51 @@ func (work *participation) waitForRoster(ctx context.Context) error {
 
 // trainModel returns the trainer's file and notes the sample count that it reports.
 func (work *participation) trainModel(ctx context.Context) ([]byte, error) {
+	finished := work.advanceResult
+	if work.held != nil {
+		finished = work.held.trained
+	}
+	if finished != nil {
+		_, err := work.round.GetModel(ctx) // Mask needs it.
+		return finished, describeDownloadFailure(ctx, "model", err)
+	}
 	submitTimeout, roundPeriod := work.round.GetSchedule()
 	deadline := estimateTaskDeadline(time.Now(), work.round.GetPeriodEnd(), submitTimeout, roundPeriod)
 	deadline = subtractCutoffLead(time.Now(), deadline, work.round.GetCutoffLead(), submitTimeout)
-	task := task{
-		round: work.record.Round, deadline: deadline, seed: rand.Uint32(), isLast: work.record.Round == work.LastRound,
-		studyFields: listStudyFields(work.round), uploadDeadline: &work.uploadDeadline,
-	}
-	work.freeBuffers() // The previous trained file
-	var err error
-	if task.model, err = work.round.GetModel(ctx); ctx.Err() != nil {
-		return nil, fmt.Errorf("%w before the model arrived", context.Cause(ctx))
-	} else if err != nil {
+	task, err := work.prepareTask(ctx, work.round.Task)
+	if err != nil {
 		return nil, err
 	}
-	work.freeBuffers() // The previous model
-	if task.model, err = work.round.ExpandTies(task.model); err != nil {
-		return nil, err
-	}
-	if work.held != nil {
-		return work.held.trained, nil
-	}
+	task.deadline = deadline
+	task.isLast = work.record.Round >= work.getLastRound()
+	task.uploadDeadline = &work.uploadDeadline
 	trained, err := work.runTrainer(ctx, task)
 	if err != nil {
 		return nil, err
 	}
-	sampleCount, err := readSampleCount(trained)
+	return trained, work.adoptSampleCount(trained)
+}
+
+// adoptSampleCount notes the count that trained reports, if any.
+func (work *participation) adoptSampleCount(trained []byte) error {
+	sampleCount, _, err := readMetadata(trained)
 	if err != nil {
 		work.isFileRefused = true
-		return nil, work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())
+		return work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())
 	}
 	work.reportedSampleCount = cmp.Or(sampleCount, work.reportedSampleCount)
 	work.record.ReportedSampleCount = work.reportedSampleCount
-	return trained, nil
+	return nil
+}
+
+// maskUpdate masks trained, with the code and the data that its contribution signs.
+func (work *participation) maskUpdate(trained []byte) (*workstation.Update, error) {
+	_, dataVersion, _ := readMetadata(trained) // adoptSampleCount has accepted the file.
+	err := work.round.SetProvenance(work.AllowedTrainer != "", cmp.Or(dataVersion, work.DataVersion))
+	if err != nil {
+		return nil, work.newFailure(workstation.OutcomeRefused, err.Error())
+	}
+	return work.round.Mask(trained)
 }
 
 // runTrainer ends the run with ctx if the sample count is known. Otherwise the run gets the duration of a whole round,
@@ -336,24 +386,29 @@ func (work *participation) runTrainer(ctx context.Context, task task) ([]byte, e
 		return nil, work.newFailure(workstation.OutcomeLate, overrun.Error())
 	case cause != nil:
 		return nil, fmt.Errorf("%w before the trainer returned a model", cause)
-	case errors.Is(err, errFileTooLarge):
-		return nil, work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())
 	}
-	return nil, work.newFailure(OutcomeTrainerFailed, err.Error())
+	return nil, work.describeTrainerFailure(err)
 }
 
-// readSampleCount returns the count in the metadata of trained, or 0 if there is none.
-func readSampleCount(trained []byte) (uint32, error) {
+func (work *participation) describeTrainerFailure(err error) error {
+	if errors.Is(err, errFileTooLarge) {
+		return work.newFailure(workstation.OutcomeRefused, "trained model: "+err.Error())
+	}
+	return work.newFailure(OutcomeTrainerFailed, err.Error())
+}
+
+// readMetadata returns what trained reports, or zero values.
+func readMetadata(trained []byte) (sampleCount uint32, dataVersion string, err error) {
 	file, err := safetensors.Parse(trained)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	text, isReported := file.Metadata[SampleCountKey]
 	count, err := strconv.ParseUint(text, 10, 32)
 	if isReported && (err != nil || count == 0) {
-		return 0, fmt.Errorf("metadata %q is %.32q, expected a positive integer", SampleCountKey, text)
+		return 0, "", fmt.Errorf("metadata %q is %.32q, expected a positive integer", SampleCountKey, text)
 	}
-	return uint32(count), nil
+	return uint32(count), file.Metadata[dataVersionKey], nil
 }
 
 func (work *participation) newFailure(outcome workstation.Outcome, reason string) error {

@@ -7,7 +7,7 @@ import (
 
 // getSampleCount returns the latest known number of training samples, or 0.
 func (agent *agent) getSampleCount() uint32 {
-	return cmp.Or(agent.reportedSampleCount, agent.configuredSampleCount)
+	return cmp.Or(agent.reportedSampleCount, agent.SampleCount)
 }
 
 // recordCountDifference states in the record why the check-in's sample count differs from the latest one, if it does.

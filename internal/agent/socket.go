@@ -64,7 +64,11 @@ func listenOnSocket(path string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newSocketTrainer(directory Directory, listener net.Listener) (*socketTrainer, error) {
+func newSocketTrainer(directory Directory, listen func(Directory) net.Listener) (*socketTrainer, error) {
+	var listener net.Listener
+	if listen != nil {
+		listener = listen(directory)
+	}
 	if listener == nil {
 		var err error
 		listener, err = listenOnSocket(directory.GetSocketPath())
@@ -152,6 +156,8 @@ func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []b
 	})
 	return trained, err
 }
+
+func (*socketTrainer) waitUntilIdle() {}
 
 func (trainer *socketTrainer) reportOutcome(round uint64) {
 	trainer.changeState(func() { trainer.reportedRound = round })

@@ -16,6 +16,7 @@ func (trainer *socketTrainer) newHandler() http.Handler {
 	mux.HandleFunc("GET /v1/task", trainer.serveTask)
 	mux.HandleFunc("GET /v1/task/end", trainer.serveLaterEnd)
 	mux.HandleFunc("GET /v1/rounds/{round}/end", trainer.serveEnd)
+	mux.HandleFunc("GET /v1/rounds/{round}/evaluated-model", trainer.serveEvaluatedModel)
 	mux.HandleFunc("PUT /v1/rounds/{round}/update", func(writer http.ResponseWriter, request *http.Request) {
 		trainer.serveResult(writer, request, trainer.acceptUpdate)
 	})
@@ -72,6 +73,18 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 	_, _ = writer.Write(fetched.model) // A trainer that disconnects may ask again.
 }
 
+// serveEvaluatedModel has an empty body unless the task is that of a query that evaluates a model.
+func (trainer *socketTrainer) serveEvaluatedModel(writer http.ResponseWriter, request *http.Request) {
+	trainer.mutex.Lock()
+	offered := trainer.assignment
+	trainer.mutex.Unlock()
+	if offered == nil || strconv.FormatUint(offered.round, 10) != request.PathValue("round") {
+		http.Error(writer, "that task is not on offer", http.StatusNotFound)
+		return
+	}
+	_, _ = writer.Write(offered.evaluatedModel) // A trainer that disconnects may ask again.
+}
+
 // serveEnd waits until the agent no longer expects an update for the round, so that the trainer can stop its run.
 func (trainer *socketTrainer) serveEnd(writer http.ResponseWriter, request *http.Request) {
 	trainer.respondWhen(writer, request, request.PathValue("round"), func(round uint64) bool {
@@ -126,7 +139,7 @@ func (trainer *socketTrainer) serveResult(
 		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
 		return
 	}
-	record, err := trainer.directory.loadRecord(round, nil)
+	record, err := trainer.directory.loadTaskRecord(round)
 	if errors.Is(err, fs.ErrNotExist) {
 		record = &Record{
 			Version: recordVersion,

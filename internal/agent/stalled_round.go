@@ -13,15 +13,20 @@ import (
 // it checks in with new secrets. The ledger admits one check-in of a workstation, and the client masks only with the
 // secrets of a check-in on the roster, so the secrets of either process mask at most one update.
 func (agent *agent) resumeRound(ctx context.Context, record *Record) error {
-	round, err := agent.waitForRound(ctx, record.Round)
-	if err != nil {
-		return err
+	task, err := agent.waitForTask(ctx, agent.minTaskNumber)
+	var round *workstation.Round
+	if err == nil && task.GetTaskNumber() == record.getTaskNumber() {
+		round, err = agent.waitForNextRound(ctx, task, record.Round)
 	}
-	if round.GetNumber() == record.Round && round.WasCheckInOpen() {
-		return agent.runRound(ctx, round, record)
+	if round != nil && round.GetNumber() == record.Round {
+		if round.WasCheckInOpen() {
+			return agent.runRound(ctx, round, record)
+		}
+		agent.stopAdvanceRun(errRoundEnded)
+		agent.minTaskNumber = record.Round + 1
 	}
 	agent.backlog.addRounds(record.Round)
-	return nil
+	return err
 }
 
 // isEarlierRecordValid reports whether the record of an earlier process outranks this participation's failure. An

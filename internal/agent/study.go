@@ -1,7 +1,10 @@
 package agent
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -10,29 +13,83 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
+// checkTask returns why the workstation takes no part in source, or nil.
+func (agent *agent) checkTask(source *workstation.Task) error {
+	if err := source.CheckPrivacy(); err != nil {
+		return err
+	}
+	if digest := source.GetTrainerDigest(); agent.AllowedTrainer != "" && agent.AllowedTrainer != digest {
+		return fmt.Errorf("the study's trainer has digest %q, but allowed_trainer is %q", digest, agent.AllowedTrainer)
+	}
+	return nil
+}
+
+// describeTask returns the argument of recordStudyState.
+func (agent *agent) describeTask(source *workstation.Task) string {
+	if err := agent.checkTask(source); err != nil {
+		return stateRefusedPrefix + err.Error()
+	}
+	switch {
+	case source.IsPaused():
+		return statePaused
+	case source.GetTaskNumber() == 0:
+		return stateWaiting
+	}
+	return stateActive
+}
+
+// prepareTask downloads the verified files of source, which checkTask must have accepted.
+func (agent *agent) prepareTask(ctx context.Context, source *workstation.Task) (offered task, err error) {
+	offered = task{round: source.GetTaskNumber(), seed: rand.Uint32(), studyFields: listStudyFields(source)}
+	freeBuffers(source) // The previous trained file
+	offered.model, err = source.GetModel(ctx)
+	if err != nil || ctx.Err() != nil {
+		return task{}, describeDownloadFailure(ctx, "model", err)
+	}
+	freeBuffers(source) // The previous model
+	offered.evaluatedModel, err = source.GetEvaluatedModel(ctx)
+	if err == nil && agent.AllowedTrainer != "" {
+		offered.archive, err = source.GetTrainerArchive(ctx)
+	}
+	if err != nil {
+		return task{}, describeDownloadFailure(ctx, "study's files", err)
+	}
+	offered.model, err = source.ExpandTies(offered.model)
+	return offered, err
+}
+
+func describeDownloadFailure(ctx context.Context, name string, err error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w before the %s arrived", context.Cause(ctx), name)
+	}
+	return err
+}
+
 // taskField is a value that a command gets in an environment variable, and a trainer on the socket in a header.
 type taskField struct {
 	variable, header, value string
 }
 
-// listStudyFields returns what the ledger tells every trainer of round.
-func listStudyFields(round *workstation.Round) []taskField {
+// listStudyFields returns what the ledger tells every trainer of source.
+func listStudyFields(source *workstation.Task) []taskField {
 	// One letter for each tensor keeps the largest manifest within the limits on a header and a variable.
 	var ruleLetters []byte
-	for _, rule := range round.ListTensorRules() {
+	for _, rule := range source.ListTensorRules() {
 		ruleLetters = append(ruleLetters, rule[0])
 	}
 	patientClipNorm := ""
-	if budget := round.GetPrivacyBudget(); budget != nil && budget.Unit == string(differential.Patient) {
+	if budget := source.GetPrivacyBudget(); budget != nil && budget.Unit == string(differential.Patient) {
 		patientClipNorm = strconv.FormatFloat(budget.ClipNorm, 'g', -1, 64)
 	}
 	return []taskField{
 		{"FEDLEDGER_RULES", "Fedledger-Rules", string(ruleLetters)},
-		{"FEDLEDGER_CONFIGURATION", "Fedledger-Configuration", formatConfiguration(round.GetConfiguration())},
-		{"FEDLEDGER_MODEL_DIGEST", "Fedledger-Model-Digest", round.GetModelDigest()},
-		{"FEDLEDGER_APPLIED_ROUNDS", "Fedledger-Applied-Rounds", strconv.FormatUint(round.GetAppliedRoundCount(), 10)},
-		{"FEDLEDGER_METRICS", "Fedledger-Metrics", strings.Join(round.ListMetricNames(), ",")},
+		{"FEDLEDGER_CONFIGURATION", "Fedledger-Configuration", formatConfiguration(source.GetConfiguration())},
+		{"FEDLEDGER_MODEL_DIGEST", "Fedledger-Model-Digest", source.GetModelDigest()},
+		{"FEDLEDGER_APPLIED_ROUNDS", "Fedledger-Applied-Rounds", strconv.FormatUint(source.GetAppliedRoundCount(), 10)},
+		{"FEDLEDGER_METRICS", "Fedledger-Metrics", strings.Join(source.ListMetricNames(), ",")},
 		{"FEDLEDGER_PATIENT_CLIP_NORM", "Fedledger-Patient-Clip-Norm", patientClipNorm},
+		{"FEDLEDGER_STUDY", "Fedledger-Study", source.GetStudy()},
+		{"FEDLEDGER_QUERY", "Fedledger-Query", string(source.GetQuery())},
 	}
 }
 

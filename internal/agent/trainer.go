@@ -13,9 +13,13 @@ var errFileTooLarge = errors.New("oversized file")
 
 // task is what a trainer receives in one round.
 type task struct {
+	// round is the task's number.
 	round uint64
 	// model is the canonical safetensors file, after ExpandTies.
-	model    []byte
+	model []byte
+	// evaluatedModel is that of a query, and archive is the delivered code in which a command runs. Each may be nil.
+	evaluatedModel, archive []byte
+
 	deadline time.Time
 	// seed has 32 bits because NumPy and scikit-learn accept no more.
 	seed   uint32
@@ -33,7 +37,9 @@ type trainer interface {
 	waitUntilAvailable(ctx context.Context) (hasReturned bool, err error)
 	// train returns the trained file, which is not yet validated. It returns promptly once ctx ends.
 	train(ctx context.Context, task task) ([]byte, error)
-	// reportOutcome is called once in each round, after its outcome is saved.
+	// waitUntilIdle waits for the processes of the latest run, as far as the agent owns them.
+	waitUntilIdle()
+	// reportOutcome follows the saved outcome of the task with that number, or its withdrawal.
 	reportOutcome(round uint64)
 	close()
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/workstation"
@@ -50,6 +51,21 @@ func (directory Directory) newClient(configuration workstation.Config) (*worksta
 		}
 	}
 	return workstation.NewClient(configuration)
+}
+
+// readLatestTrust returns the most recently saved trust of any study but ownStudy, or nil. The agent of an unreadable
+// one reports that.
+func (directory Directory) readLatestTrust(ownStudy string) (trust []byte) {
+	var latest time.Time
+	names, _ := directory.ListStudies()
+	for _, name := range append(names, "") {
+		path := directory.GetStudyDirectory(name).getTrustPath()
+		if information, err := os.Stat(path); err == nil && name != ownStudy && information.ModTime().After(latest) {
+			latest = information.ModTime()
+			trust, _ = os.ReadFile(path)
+		}
+	}
+	return trust
 }
 
 // restoreCredit gives client the latest stored receipt, if there is one.

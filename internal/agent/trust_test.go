@@ -26,7 +26,7 @@ func TestAgentStopsWhenTheLedgerLosesItsReceipt(t *testing.T) {
 			var uploads sync.WaitGroup
 			for index := range hospitalCount {
 				options := Options{Directory: cluster.getDirectory(index), LastRound: round, Stderr: io.Discard}
-				options.listener = cluster.listenInMemory(cluster.getTrainerAddress(index))
+				options.listen = cluster.newTrainerListener(index)
 				stopAgents = append(stopAgents, cluster.startInBackground(func(ctx context.Context) error {
 					return Run(ctx, options)
 				}))
@@ -69,7 +69,9 @@ func TestAgentStopsWhenTheLedgerLosesItsReceipt(t *testing.T) {
 		for range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), longTimeout/4)
 			err := Run(ctx, Options{
-				Directory: observer, Command: []string{"true"}, Stdout: io.Discard, Stderr: io.Discard,
+				Directory:   observer,
+				StudyConfig: StudyConfig{Command: []string{"true"}},
+				Stdout:      io.Discard, Stderr: io.Discard,
 			})
 			cancel()
 			_, isConflict := errors.AsType[*workstation.ConflictError](err)

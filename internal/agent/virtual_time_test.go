@@ -62,3 +62,9 @@ func (cluster *testCluster) listenInMemory(address string) net.Listener {
 	}
 	return memorynet.Listen(address, networkLatency)
 }
+
+// newTrainerListener returns Options.listen for study 0 of workstation index.
+func (cluster *testCluster) newTrainerListener(index int) func(Directory) net.Listener {
+	listener := cluster.listenInMemory(cluster.getTrainerAddress(index))
+	return func(Directory) net.Listener { return listener }
+}

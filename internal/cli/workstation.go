@@ -94,7 +94,9 @@ func newWorkstationRunCommand() *cobra.Command {
 			"COMMAND runs once a round. It reads the model from the safetensors file $FEDLEDGER_INPUT and writes the " +
 			"trained\n" +
 			"model to $FEDLEDGER_OUTPUT. Without COMMAND, a trainer connects to exchange/trainer.sock in the " +
-			"directory.",
+			"directory.\n\n" +
+			"Without COMMAND and --study, it serves each table [studies.NAME] of config.toml, if there are any. The\n" +
+			"socket of a study is under studies/NAME. It exits with status 0 once all its studies have ended.",
 		Example: "  fedledger workstation run --directory ct-scanner-1 -- python train.py",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
@@ -108,7 +110,12 @@ func newWorkstationRunCommand() *cobra.Command {
 		},
 	}
 	addWorkstationDirectoryFlag(command, &options.Directory)
-	command.Flags().Uint64Var(&options.LastRound, "last-round", 0,
+	flags := command.Flags()
+	flags.StringVar(&options.Study, "study", "", "serve only this study or query")
+	flags.StringVar(&options.DataVersion, "data-version", "", "a public label of the data, which contributions sign")
+	flags.StringVar(&options.AllowedTrainer, "allowed-trainer", "",
+		"run COMMAND inside the study's delivered trainer archive, which must have this SHA-256 digest")
+	flags.Uint64Var(&options.LastRound, "last-round", 0,
 		"exit after this round, plus one for each repeated round; 0 for never")
 	return command
 }

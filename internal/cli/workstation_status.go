@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/agent"
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -20,6 +22,7 @@ func newWorkstationStatusCommand() *cobra.Command {
 	var directory agent.Directory
 	var isJSON, printsMetrics bool
 	var maxCount uint64
+	var study string
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Print what became of the latest rounds, whether or not the agent is running",
@@ -28,22 +31,31 @@ func newWorkstationStatusCommand() *cobra.Command {
 			if _, err := directory.LoadConfig(); err != nil {
 				return err
 			}
-			failures, err := directory.ListFailingTasks()
+			names, err := selectStatusStudies(directory, study)
 			if err != nil {
 				return err
 			}
-			if printsMetrics {
-				writeAgentMetrics(command.OutOrStdout(), failures)
+			output := command.OutOrStdout()
+			var failures []host.TaskFailure
+			for _, name := range names {
+				studyFailures, err := directory.GetStudyDirectory(name).ListFailingTasks()
+				if err != nil {
+					return err
+				}
+				failures = append(failures, studyFailures...)
+			}
+			switch {
+			case printsMetrics:
+				writeAgentMetrics(output, failures)
 				return nil
+			case isJSON:
+				return writeWorkstationRecords(output, directory, names, maxCount, failures)
 			}
-			records := directory.IterateRecords(maxCount)
-			if isJSON {
-				return writeWorkstationRecords(command.OutOrStdout(), records, failures)
-			}
-			defer writeFailingTasks(command.OutOrStdout(), failures)
-			return printWorkstationRecords(command.OutOrStdout(), records)
+			defer writeFailingTasks(output, failures)
+			return printWorkstationStudies(output, directory, names, maxCount)
 		},
 	}
+	command.Flags().StringVar(&study, "study", "", "print only this study")
 	addWorkstationDirectoryFlag(command, &directory)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with the receipts")
 	command.Flags().BoolVar(&printsMetrics, "metrics", false, "print the failing tasks in the Prometheus text format")
@@ -52,24 +64,70 @@ func newWorkstationStatusCommand() *cobra.Command {
 	return command
 }
 
+// selectStatusStudies returns study, or else study 0 and all others that the agent has served.
+func selectStatusStudies(directory agent.Directory, study string) ([]string, error) {
+	names, err := directory.ListStudies()
+	names = slices.Insert(names, 0, membership.FoundingStudyName)
+	switch {
+	case study == "" || err != nil:
+		return names, err
+	case !slices.Contains(names, study):
+		return nil, fmt.Errorf("--study is %q, but the agent of %s has served only %q", study, directory, names)
+	}
+	return []string{study}, nil
+}
+
+// printWorkstationStudies omits study 0 if it has no records and is not the only one.
+func printWorkstationStudies(output io.Writer, directory agent.Directory, names []string, maxCount uint64) error {
+	for _, name := range names {
+		studyDirectory := directory.GetStudyDirectory(name)
+		state, err := studyDirectory.LoadStudyState()
+		if err != nil {
+			return err
+		}
+		switch {
+		case name != membership.FoundingStudyName:
+			fmt.Fprintf(output, "\nStudy %s: %s\n", name, cmp.Or(state, "no validator has answered"))
+		case len(names) > 1 && !studyDirectory.HasRecords():
+			continue
+		}
+		if err := printWorkstationRecords(output, studyDirectory.IterateRecords(maxCount)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // writeWorkstationRecords writes JSON with one record on each line. It streams, because a year of receipts has 400 MB.
 func writeWorkstationRecords(
-	output io.Writer, records iter.Seq2[*agent.Record, error], failures []host.TaskFailure,
+	output io.Writer, directory agent.Directory, names []string, maxCount uint64, failures []host.TaskFailure,
 ) error {
 	writer, separator := bufio.NewWriter(output), "\n"
 	fmt.Fprint(writer, `{"rounds": [`)
-	for record, err := range records {
-		if err != nil {
-			return err
+	states := map[string]string{}
+	for _, name := range names {
+		for record, err := range directory.GetStudyDirectory(name).IterateRecords(maxCount) {
+			if err != nil {
+				return err
+			}
+			line, err := json.Marshal(record)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(writer, "%s%s", separator, line)
+			separator = ",\n"
 		}
-		line, err := json.Marshal(record)
-		if err != nil {
+		if state, err := directory.GetStudyDirectory(name).LoadStudyState(); err != nil {
 			return err
+		} else if state != "" {
+			states[name] = state
 		}
-		fmt.Fprintf(writer, "%s%s", separator, line)
-		separator = ",\n"
 	}
 	fmt.Fprint(writer, "]")
+	if len(states) > 0 {
+		encoded, _ := json.Marshal(states) // It has only strings.
+		fmt.Fprintf(writer, ",\n\"studies\": %s", encoded)
+	}
 	if len(failures) > 0 {
 		encoded, _ := json.Marshal(failures) // They have been decoded from JSON.
 		fmt.Fprintf(writer, ",\n\"failing_tasks\": %s", encoded)
@@ -106,6 +164,9 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 	if budget != nil {
 		fmt.Fprintf(table, "\nPrivacy budget: %s.\n", differential.DescribeEpsilon(budget.SpentEpsilon,
 			budget.MaxEpsilon, budget.Delta, differential.Unit(budget.Unit), budget.RemainingRoundCount))
+		if budget.TotalEpsilon > budget.SpentEpsilon {
+			fmt.Fprintf(table, "With the workstation's other studies, epsilon was then %g.\n", budget.TotalEpsilon)
+		}
 	}
 	return table.Flush()
 }

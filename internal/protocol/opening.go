@@ -143,12 +143,23 @@ type Roster struct {
 	ClipScale      uint64               `cbor:",omitempty"`
 	NoiseCoverage  differential.Decimal `cbor:",omitempty"`
 	NoiseVariances []uint64             `cbor:",omitempty"`
+	// SpentRhos is parallel to Members, or empty. Under differential privacy, it holds the cost of each one's earlier
+	// releases in all studies.
+	SpentRhos []differential.Decimal `cbor:",omitempty"`
 	// The remaining fields are zero in study 0. The masks depend on the roster's digest, and so on the study's terms.
 	Study          membership.StudyID `cbor:",omitempty"`
 	TermsDigest    wire.Digest        `cbor:",omitzero"`
 	CollusionLimit int                `cbor:",omitempty"`
 	// LeftHospitals lists those that have left the study after the opening. Their check-ins are left out.
 	LeftHospitals []string `cbor:",omitempty"`
+}
+
+// GetSpentRho returns the element of SpentRhos at position, or 0.
+func (roster *Roster) GetSpentRho(position int) differential.Decimal {
+	if position < len(roster.SpentRhos) {
+		return roster.SpentRhos[position]
+	}
+	return 0
 }
 
 // GetCollusionLimit returns the number of the roster's hospitals that are assumed to collude.

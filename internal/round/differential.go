@@ -3,6 +3,7 @@ package round
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -40,6 +41,12 @@ func (roster *Roster) assignNoise(context *Context) error {
 	for _, memberCount := range roster.hospitalCounts {
 		variance := calibration.ComputeVariance(clipScale, max(1, memberCount))
 		roster.NoiseVariances = append(roster.NoiseVariances, variance)
+	}
+	if spentRhos := context.Snapshot.WorkstationRhos; len(spentRhos) > 0 {
+		for _, member := range roster.Members {
+			name := context.Membership.Workstations[member.Workstation].Name
+			roster.SpentRhos = append(roster.SpentRhos, spentRhos[name])
+		}
 	}
 	encoding := context.Study.Settings.GetEncoding(nil, len(roster.Members))
 	encoding.ClipScale = clipScale
@@ -89,6 +96,19 @@ func (context *Context) getLastLowCoverageRound() uint64 {
 		return last
 	}
 	return last + context.Domain.Round - 1 - previous
+}
+
+// chargeWorkstations returns the next Snapshot.WorkstationRhos.
+func (state *State) chargeWorkstations() map[string]differential.Decimal {
+	if !state.Study.Settings.IsDifferential() || !mayHaveReleased(state.Result) {
+		return state.Snapshot.WorkstationRhos
+	}
+	spentRhos := map[string]differential.Decimal{}
+	maps.Copy(spentRhos, state.Snapshot.WorkstationRhos)
+	for workstation := range state.creditIndexes {
+		spentRhos[state.Membership.Workstations[workstation].Name] += state.Study.Settings.RoundRho
+	}
+	return spentRhos
 }
 
 // chargeBudget updates the accountant's state in next. No model or policy resets it.

@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -28,6 +29,9 @@ func newNoisyFixture(enrolledCounts []int, parameterCount int) *fixture {
 		panic(err)
 	}
 	snapshot.SpentRho = testRoundRho
+	for index := range snapshot.Membership.Workstations {
+		snapshot.Membership.Workstations[index].Name = fmt.Sprint("workstation-", index)
+	}
 	state, _ := round.Open(snapshot)
 	return &fixture{State: state}
 }
@@ -146,6 +150,14 @@ func TestEveryPossibleReleaseIsCharged(t *testing.T) {
 			state.next.SpentRho != expected || state.next.Membership.IsTrainingPaused() {
 			t.Errorf("%s: result=%+v, SpentRho=%v; expected %s with %v and no pause",
 				name, state.Result, state.next.SpentRho, test.outcome, expected)
+		}
+		if test.outcome == auditlog.OutcomeAborted && test.chargedCount == 1 {
+			continue // No workstation is credited.
+		}
+		state.openNextRound()
+		state.sealRoster(listCheckIns(counts))
+		if actual := state.Roster.GetSpentRho(3); actual != test.chargedCount*testRoundRho {
+			t.Errorf("%s: the next roster states rho=%v, expected %d rounds", name, actual, test.chargedCount)
 		}
 	}
 }

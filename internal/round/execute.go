@@ -170,6 +170,8 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 		Anchor:     block.Anchor,
 		Certifier:  *state.Committee,
 		UnixMillis: state.UnixMillis,
+
+		WorkstationRhos: state.chargeWorkstations(),
 	}
 	if !state.Snapshot.IsProtocol3() {
 		next.FirstProtocol4Round = state.Snapshot.GetFirstProtocol4Round()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -50,6 +51,8 @@ type Snapshot struct {
 	Investigation *investigation.Subject `cbor:",omitempty"`
 	// HasDeferredDeparture is set if the removal or replacement of a validator waits for the end of Investigation.
 	HasDeferredDeparture bool `cbor:",omitempty"`
+	// WorkstationRhos holds, by name, the cost of the releases of all studies that have credited each workstation.
+	WorkstationRhos map[string]differential.Decimal `cbor:",omitempty"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.
 	FirstProtocol4Round uint64 `cbor:",omitempty"`
 }

@@ -24,7 +24,7 @@ expect_output 'privacy: epsilon 1 at delta 1e-05 for each workstation, which exc
 # The restarted agent keeps its own record, and sets a lower limit than the ledger.
 kill "$(cat north-ct.pid)"
 wait "$(cat north-ct.pid)" || true
-grep '"spent_rho":"0.030556594"' north-ct/privacy-budget.json
+grep '"total_rho":"0.030556594"' north-ct/privacy-budget.json
 start_workstation north-ct
 edit_file north-mri/config.toml 's/^max_epsilon = .*/max_epsilon = 1.5/'
 start_workstation north-mri

@@ -24,6 +24,8 @@ type Command struct {
 	Arguments      []string
 	Environment    []string
 	Stdout, Stderr io.Writer
+	// WorkingDirectory is the caller's if it is empty.
+	WorkingDirectory string
 	// OutputDirectory is deleted on Unix after a command that was interrupted, also if the calling process has died.
 	OutputDirectory string
 }

@@ -21,7 +21,7 @@ func (tree *Tree) startProcesses(command Command) error {
 	}
 	defer func() { _ = reportWriter.Close() }()
 	supervisor := &exec.Cmd{
-		Path: executablePath, Env: command.Environment,
+		Path: executablePath, Env: command.Environment, Dir: command.WorkingDirectory,
 		Args:   append([]string{supervisorName, command.OutputDirectory}, command.Arguments...),
 		Stdout: command.Stdout, Stderr: command.Stderr, ExtraFiles: []*os.File{reportWriter},
 		// In its own group, the supervisor survives a signal to the caller's group.

@@ -19,6 +19,7 @@ func (tree *Tree) startProcesses(command Command) error {
 	}
 	root := exec.Command(command.Arguments[0], command.Arguments[1:]...)
 	root.Env = command.Environment
+	root.Dir = command.WorkingDirectory
 	root.Stdout = command.Stdout
 	root.Stderr = command.Stderr
 	root.WaitDelay = outputDrainTimeout

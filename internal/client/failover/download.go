@@ -30,6 +30,9 @@ func NewDownload(now time.Time, opening *protocol.Opening, hospital string) *Dow
 	return download
 }
 
+// SetSize replaces the size of the model with that of another file of the study.
+func (download *Download) SetSize(sizeBytes int) { download.sizeBytes = int64(sizeBytes) }
+
 // computeTransferTime returns the time in which the slower approved link carries a copy for each workstation.
 func (download *Download) computeTransferTime(sourceHospital string) time.Duration {
 	rate := download.own.GetLinkBytesPerSecond()

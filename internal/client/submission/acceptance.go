@@ -11,7 +11,7 @@ import (
 
 // AcceptanceSource is what a workstation knows about its hospital without the validators.
 type AcceptanceSource struct {
-	Hospital string
+	Hospital, Workstation string
 	// Founding is the membership of the genesis file.
 	Founding *membership.Membership
 	// ConfirmedKey, unless it is zero, is the hospital's key as the workstation's operator has confirmed it.
@@ -45,6 +45,13 @@ func (source *AcceptanceSource) getFirstAcceptance(opening *Opening) membership.
 func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) error {
 	trust.mutex.Lock()
 	defer trust.mutex.Unlock()
+	if opening.Terms != nil {
+		if trust.hospitalKey == (identity.PublicKey{}) {
+			trust.hospitalKey = source.getFirstAcceptance(opening).Key
+			trust.revision++
+		}
+		return checkConsent(opening, source, trust.hospitalKey)
+	}
 	pinned := trust.acceptance
 	if !pinned.IsSigned() {
 		pinned = source.getFirstAcceptance(opening)
@@ -76,10 +83,14 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 	case accepted.Covers(policy):
 		return nil
 	case isValid && !isKnownKey:
-		return fmt.Errorf("privacy=%s is accepted by key %s, which has replaced the key of hospital %q that this "+
-			"workstation knows; if the hospital's operator confirms the new key, set it as hospital_key in config.toml",
-			policy.Privacy, stated.Key.FormatWithChecksum(), source.Hospital)
+		return fmt.Errorf("privacy=%s is accepted by %s", policy.Privacy, describeUnknownKey(stated.Key, source.Hospital))
 	default:
 		return errors.New(accepted.DescribeRefusal(source.Hospital, policy))
 	}
+}
+
+func describeUnknownKey(key identity.PublicKey, hospital string) string {
+	return fmt.Sprintf("key %s, which has replaced the key of hospital %q that this workstation knows; if the "+
+		"hospital's operator confirms the new key, set it as hospital_key in config.toml",
+		key.FormatWithChecksum(), hospital)
 }

@@ -83,7 +83,7 @@ func TestQuorumCannotFakeOrReplayAnAcceptance(t *testing.T) {
 				if step.acceptance != nil && step.acceptance.IsSigned() {
 					opening.Hospitals = []membership.Hospital{{Name: "own", Key: step.acceptance.Key}}
 				}
-				err := trust.CheckAcceptance(opening, AcceptanceSource{"own", founding, test.confirmedKey})
+				err := trust.CheckAcceptance(opening, AcceptanceSource{"own", "", founding, test.confirmedKey})
 				if (err == nil) != (step.expected == "") ||
 					err != nil && !strings.Contains(err.Error(), step.expected) {
 					t.Fatalf("step %d: the refusal is %v, expected %q", index, err, step.expected)

@@ -20,41 +20,45 @@ type Accounting struct {
 	MaxEpsilon, Delta float64
 }
 
-// account is the format of Accounting.State.
+// account is what one study has cost.
 type account struct {
 	Unit     differential.Unit    `json:"privacy_unit"`
 	SpentRho differential.Decimal `json:"spent_rho"`
 }
 
-// Accountant is a workstation's own record of the spent privacy budget. It is safe for concurrent use.
+// accountantState is the format of Accounting.State.
+type accountantState struct {
+	Studies map[string]account `json:"studies"`
+	// TotalRho exceeds the sum over Studies if the ledger has stated charges that this state had lost.
+	TotalRho differential.Decimal `json:"total_rho"`
+}
+
+// Accountant limits a workstation's privacy budget over all its studies. It is safe for concurrent use.
 type Accountant struct {
-	save   func([]byte) error
-	maxRho differential.Decimal
-	// hasLimit reports Accounting.MaxEpsilon, which no policy without noise meets.
+	save func([]byte) error
+	unit differential.Unit
+	// maxRho limits the total if hasLimit is set. No policy without noise meets a limit.
+	maxRho   differential.Decimal
 	hasLimit bool
 
 	mutex sync.Mutex
-	account
+	state accountantState
 }
 
 // NewAccountant continues from config.State.
 func NewAccountant(config Accounting) (*Accountant, error) {
-	result := &Accountant{save: config.Save, maxRho: differential.MaxRho}
-	if config.State != nil {
-		hasChecksum, err := wire.VerifyChecksum(config.State)
-		if err != nil || !hasChecksum || json.Unmarshal(config.State, &result.account) != nil {
-			return nil, errors.New("the record of the spent privacy budget (an agent's privacy-budget.json) is " +
-				"damaged; without it, the workstation counts only what the ledger states")
-		}
+	result := &Accountant{save: config.Save, unit: differential.Unit(config.Unit)}
+	if config.State == nil {
+		result.state.Studies = map[string]account{}
+	} else if hasChecksum, err := wire.VerifyChecksum(config.State); err != nil || !hasChecksum ||
+		json.Unmarshal(config.State, &result.state) != nil || result.state.Studies == nil {
+		return nil, errors.New("the record of the spent privacy budget (an agent's privacy-budget.json) is " +
+			"damaged; without it, the workstation counts only what the ledger states")
 	}
-	if unit := differential.Unit(config.Unit); unit != "" {
-		if result.Unit != "" && result.Unit != unit {
-			return nil, fmt.Errorf("privacy_unit is %q, but the budget was spent for each %s", unit, result.Unit)
-		}
-		if err := unit.Validate(); err != nil {
+	if result.unit != "" {
+		if err := result.unit.Validate(); err != nil {
 			return nil, err
 		}
-		result.Unit = unit
 	}
 	delta := cmp.Or(config.Delta, differential.DefaultDelta)
 	if !(config.MaxEpsilon >= 0 && delta >= differential.MinDelta && delta <= differential.MaxDelta) {
@@ -68,19 +72,40 @@ func NewAccountant(config Accounting) (*Accountant, error) {
 	return result, nil
 }
 
-// GetBudget returns nil without differential privacy. The certified sum replaces a record that was lost.
-func (accountant *Accountant) GetBudget(opening *Opening) *differential.Budget {
+// GetBudget returns the budget of the opening's study, or nil without differential privacy, and what all studies have
+// cost. The certified sum replaces a record that was lost.
+func (accountant *Accountant) GetBudget(opening *Opening) (budget *differential.Budget, totalRho differential.Decimal) {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
 	return accountant.getBudgetLocked(opening)
 }
 
-func (accountant *Accountant) getBudgetLocked(opening *Opening) *differential.Budget {
-	budget := opening.Settings.GetBudget(max(accountant.SpentRho, opening.SpentRho))
-	if budget != nil {
-		budget.MaxRho = min(budget.MaxRho, accountant.maxRho)
+func (accountant *Accountant) getBudgetLocked(
+	opening *Opening,
+) (budget *differential.Budget, totalRho differential.Decimal) {
+	own := accountant.state.Studies[opening.getStudyName()]
+	budget = opening.Settings.GetBudget(max(own.SpentRho, opening.SpentRho))
+	if budget == nil {
+		return nil, accountant.state.TotalRho
 	}
-	return budget
+	otherRho := accountant.state.TotalRho - own.SpentRho
+	if accountant.hasLimit {
+		budget.MaxRho = min(budget.MaxRho, accountant.maxRho-min(otherRho, accountant.maxRho))
+	}
+	return budget, otherRho + budget.SpentRho
+}
+
+// findOtherUnit returns a unit whose budget a round of study with unit would mix with its own, or "".
+func (accountant *Accountant) findOtherUnit(study string, unit differential.Unit) differential.Unit {
+	for name, spent := range accountant.state.Studies {
+		if spent.Unit != unit && (name == study || accountant.hasLimit) {
+			return spent.Unit
+		}
+	}
+	if accountant.unit != unit {
+		return accountant.unit
+	}
+	return ""
 }
 
 // CheckRound returns why the workstation must not contribute to the round of opening, or nil.
@@ -91,34 +116,45 @@ func (accountant *Accountant) CheckRound(opening *Opening) error {
 }
 
 func (accountant *Accountant) checkRoundLocked(opening *Opening) error {
-	switch budget := accountant.getBudgetLocked(opening); {
+	budget, _ := accountant.getBudgetLocked(opening)
+	switch otherUnit := accountant.findOtherUnit(opening.getStudyName(), opening.Settings.PrivacyUnit); {
 	case budget == nil && accountant.hasLimit:
 		return fmt.Errorf("the ledger has privacy=%s, but this workstation sets max_epsilon",
 			opening.Settings.GetPrivacy())
 	case budget == nil:
 		return nil
 	case accountant.save == nil:
-		return errors.New("the ledger has privacy=differential, which needs Config.Accounting.Save")
-	case accountant.Unit != "" && accountant.Unit != budget.Unit:
+		return errors.New("the ledger has privacy=differential, which needs a Config.Accountant with Save")
+	case otherUnit != "":
 		return fmt.Errorf("the ledger has privacy_unit=%s, but this workstation's budget is for each %s",
-			budget.Unit, accountant.Unit)
+			budget.Unit, otherUnit)
 	case budget.CountRemainingRounds() == 0:
-		return fmt.Errorf("this workstation's privacy budget, which also pays for uploads to aborted rounds, has no "+
-			"room for another round: %s", budget.Describe(opening.Settings.GetDelta()))
+		return fmt.Errorf("this workstation's privacy budget, which also pays for its other studies and for uploads "+
+			"to aborted rounds, has no room for another round: %s", budget.Describe(opening.Settings.GetDelta()))
 	}
 	return nil
+}
+
+// AdoptTotal takes what all studies have cost the workstation according to the roster of the opening's round. That
+// covers the charges of a lost disk, and those of a copy of the key in another directory.
+func (accountant *Accountant) AdoptTotal(opening *Opening, certifiedRho differential.Decimal) {
+	accountant.mutex.Lock()
+	defer accountant.mutex.Unlock()
+	_, totalRho := accountant.getBudgetLocked(opening)
+	accountant.state.TotalRho += certifiedRho - min(totalRho, certifiedRho)
 }
 
 // ChargeRound must succeed before any part of an update leaves the process.
 func (accountant *Accountant) ChargeRound(opening *Opening) error {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
-	budget := accountant.getBudgetLocked(opening)
+	budget, totalRho := accountant.getBudgetLocked(opening)
 	if err := accountant.checkRoundLocked(opening); err != nil || budget == nil {
 		return err
 	}
-	accountant.account = account{budget.Unit, budget.SpentRho + budget.RoundRho}
-	if err := accountant.save(wire.AddChecksum(canonical.EncodeJSON(accountant.account))); err != nil {
+	accountant.state.TotalRho = totalRho + budget.RoundRho
+	accountant.state.Studies[opening.getStudyName()] = account{budget.Unit, budget.SpentRho + budget.RoundRho}
+	if err := accountant.save(wire.AddChecksum(canonical.EncodeJSON(accountant.state))); err != nil {
 		return fmt.Errorf("save the spent privacy budget: %w", err)
 	}
 	return nil

@@ -2,6 +2,7 @@ package submission
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -23,6 +25,8 @@ var (
 	ErrNotOnRoster = errors.New("the roster was sealed without this check-in")
 	// ErrHospitalGuilty is the ErrNotOnRoster of a workstation whose hospital was convicted after the opening.
 	ErrHospitalGuilty = fmt.Errorf("%w, because an investigation has found the hospital guilty", ErrNotOnRoster)
+	// ErrHospitalLeft is that of a workstation whose hospital has left the study after the opening.
+	ErrHospitalLeft = fmt.Errorf("%w, because the hospital has left the study", ErrNotOnRoster)
 	// ErrAlreadyMasked reports a second update in one participation. Two updates under one mask reveal their
 	// difference.
 	ErrAlreadyMasked = errors.New("the secrets of this round have already masked an update")
@@ -57,6 +61,7 @@ type verifiedRoster struct {
 	weight   model.Weight
 	encoding model.Encoding
 	budgets  model.Budgets
+	spentRho differential.Decimal
 }
 
 func (roster *verifiedRoster) getBudget() uint64 { return roster.budgets.ComputeBudget(roster.weight) }
@@ -151,6 +156,9 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	if slices.Contains(roster.GuiltyHospitals, participation.enrollment.Hospital) {
 		return nil, model.Weight{}, ErrHospitalGuilty
 	}
+	if slices.Contains(roster.LeftHospitals, participation.enrollment.Hospital) {
+		return nil, model.Weight{}, ErrHospitalLeft
+	}
 	layerKeys := participation.checkIn.CheckIn.GetLayerKeys(participation.opening.GetScheme())
 	if position < 0 || !bytes.Equal(roster.GetLayerKeys(position), layerKeys) {
 		return nil, model.Weight{}, ErrNotOnRoster
@@ -161,8 +169,8 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	encoding := participation.opening.GetEncoding(roster)
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, content: roster, position: position, weight: weight,
-		encoding: encoding,
-		budgets:  participation.opening.Manifest.NewBudgets(encoding),
+		encoding: encoding, spentRho: roster.GetSpentRho(position),
+		budgets: participation.opening.Manifest.NewBudgets(encoding),
 	}
 	return entry, weight, nil
 }
@@ -193,7 +201,7 @@ func validateRoster(roster *protocol.Roster, opening *Opening) error {
 	if count := len(roster.NoiseVariances); count != len(opening.Hospitals) && (count > 0 || roster.ClipScale != 0) {
 		return fmt.Errorf("the roster has %d noise variances, expected %d", count, len(opening.Hospitals))
 	}
-	return roster.CheckLayers(opening.Settings.GetMaskLayerCount())
+	return cmp.Or(validateRosterTerms(roster, opening), roster.CheckLayers(opening.Settings.GetMaskLayerCount()))
 }
 
 // HasCheckIn reports whether MakeCheckIn has succeeded.
@@ -223,6 +231,13 @@ func (participation *Participation) GetEncoding() model.Encoding {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
 	return participation.roster.encoding
+}
+
+// GetSpentRho returns the argument of Accountant.AdoptTotal. VerifyRoster must have succeeded.
+func (participation *Participation) GetSpentRho() differential.Decimal {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.roster.spentRho
 }
 
 // GetBudget returns the largest L2 norm that Mask accepts. VerifyRoster must have succeeded.

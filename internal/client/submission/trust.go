@@ -36,6 +36,8 @@ type Trust struct {
 	longestCheckpoint string
 	// acceptance is what CheckAcceptance has pinned. Its Key is zero before the first call.
 	acceptance membership.Acceptance
+	// hospitalKey is the key that may join a study: the first that this workstation has known, or that of acceptance.
+	hospitalKey identity.PublicKey
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
 }
@@ -143,6 +145,16 @@ func VerifyContent(name string, data []byte, expected wire.Digest) error {
 type Opening struct {
 	protocol.Opening
 	Digest wire.Digest
+	// PreviousRound is the result of GetPreviousRound, or 0 in a task.
+	PreviousRound uint64
+}
+
+// GetPreviousRound returns the previous round of the study of an entry of round, or 0.
+func GetPreviousRound(entry auditlog.RoundStudy, round uint64) uint64 {
+	if entry == (auditlog.RoundStudy{}) {
+		return round - 1
+	}
+	return entry.PreviousRound
 }
 
 // VerifyOpening verifies the answer to protocol.GetOpening. Its round must be at least minRound, and at least that
@@ -185,7 +197,7 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 		trust.standbys = standbys
 		trust.revision++
 	}
-	return &Opening{Opening: *opening, Digest: digest}, nil
+	return &Opening{Opening: *opening, Digest: digest, PreviousRound: GetPreviousRound(entry.RoundStudy, entry.Round)}, nil
 }
 
 // VerifyResult verifies the answer to protocol.GetResult for round.

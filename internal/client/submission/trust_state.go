@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -42,6 +44,7 @@ type trustState struct {
 
 	FormerAddresses []auditlog.EpochValidator `json:"former_addresses,omitempty"`
 	Acceptance      membership.Acceptance     `json:"acceptance,omitzero"`
+	HospitalKey     identity.PublicKey        `json:"hospital_key,omitzero"`
 }
 
 // MarshalState returns the argument of RestoreState and its revision, or nil if that is still knownRevision.
@@ -56,7 +59,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), CertifiedName: trust.certifiedName,
 		Standbys: trust.standbys, Opening: trust.opening.proof, FormerAddresses: trust.formerAddresses,
-		Acceptance: trust.acceptance,
+		Acceptance: trust.acceptance, HospitalKey: trust.hospitalKey,
 	}
 	if len(trust.pins) > 0 {
 		current.Receipt, current.LaterPins = trust.pins[0], trust.pins[1:]
@@ -78,6 +81,16 @@ func (trust *Trust) RestoreState(data []byte) error {
 			state.Version, state.Ledger, trustStateVersion, founders.Ledger)
 	}
 	return DescribeDamage(trust.applyState(state, founders.Epoch))
+}
+
+// AdoptValidators is RestoreState for the state of another study's client, whose receipts and name it leaves out.
+func (trust *Trust) AdoptValidators(data []byte) error {
+	err := trust.RestoreState(data)
+	trust.mutex.Lock()
+	defer trust.mutex.Unlock()
+	trust.pins = nil
+	trust.certifiedName = CertifiedName{}
+	return err
 }
 
 // applyState verifies all that state has signatures for, because the file of an earlier release has no checksum.
@@ -109,6 +122,7 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	trust.certifiedName = state.CertifiedName
 	trust.standbys = state.Standbys
 	trust.acceptance = state.Acceptance
+	trust.hospitalKey = cmp.Or(state.HospitalKey, state.Acceptance.Key)
 	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)
 	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators

@@ -78,7 +78,7 @@ var modelBugs = []bug{{
 	detectors: []string{"model.TestVarianceStaysPositive"},
 }, {
 	name: "trainer: gets a partial download unverified", file: "../workstation/download.go",
-	original:    "err = round.SetModel(model)",
-	replacement: "_ = round.SetModel(model)",
+	original:    "err = task.SetModel(model)",
+	replacement: "_ = task.SetModel(model)",
 	detectors:   []string{"../workstation.TestPartialDownloadIsVerifiedAndFallsBackToTheWholeModel"},
 }}

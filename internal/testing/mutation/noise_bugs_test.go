@@ -68,13 +68,13 @@ var noiseBugs = []bug{{
 	detectors:   []string{"round.TestLedgerPausesAtItsBudgetAndKeepsItUnderAnotherPolicy"},
 }, {
 	name: "budget: the agent trusts the ledger", file: "client/submission/accountant.go",
-	original:    "max(accountant.SpentRho, opening.SpentRho)",
+	original:    "max(own.SpentRho, opening.SpentRho)",
 	replacement: "opening.SpentRho",
 	detectors:   []string{"../workstation.TestNoRestartOrRestoredLedgerRefundsTheBudget"},
 }, {
 	name: "budget: the agent trusts its disk", file: "client/submission/accountant.go",
-	original:    "max(accountant.SpentRho, opening.SpentRho)",
-	replacement: "accountant.SpentRho",
+	original:    "max(own.SpentRho, opening.SpentRho)",
+	replacement: "own.SpentRho",
 	detectors:   []string{"../workstation.TestNoRestartOrRestoredLedgerRefundsTheBudget"},
 }, {
 	name: "budget: the agent ignores a failed charge", file: "../workstation/mask.go",

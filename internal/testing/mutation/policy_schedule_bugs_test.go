@@ -3,7 +3,7 @@ package mutation
 // policyScheduleBugs show that the invariants of the schedules with a privacy policy can fail.
 var policyScheduleBugs = []bug{{
 	name: "schedules: an agent forgets its uploads", file: "client/submission/accountant.go",
-	original:    "max(accountant.SpentRho, opening.SpentRho)",
+	original:    "max(own.SpentRho, opening.SpentRho)",
 	replacement: "opening.SpentRho",
 	detectors: []string{
 		"testing/simulation.TestExhaustedBudgetsUnderGeneratedFaults",
@@ -11,8 +11,8 @@ var policyScheduleBugs = []bug{{
 	},
 }, {
 	name: "schedules: a lost disk refunds the budget", file: "client/submission/accountant.go",
-	original:    "max(accountant.SpentRho, opening.SpentRho)",
-	replacement: "accountant.SpentRho",
+	original:    "max(own.SpentRho, opening.SpentRho)",
+	replacement: "own.SpentRho",
 	detectors:   []string{"testing/simulation.TestExhaustedBudgetsUnderGeneratedFaults"},
 }, {
 	name: "schedules: a failed round is free", file: "round/differential.go",

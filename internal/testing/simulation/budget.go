@@ -97,7 +97,8 @@ func (current *participation) checkOwnBudget(world *world, opening *submission.O
 		account.accountant, err = submission.NewAccountant(submission.Accounting{Save: save, State: account.savedState})
 		requireNoError(err, "load an accountant")
 	}
-	spentRho := account.accountant.GetBudget(opening).SpentRho
+	budget, _ := account.accountant.GetBudget(opening)
+	spentRho := budget.SpentRho
 	expected := max(account.minSpentRho, world.history.rounds[current.round-1].opening.Budget.SpentRho)
 	if spentRho < expected {
 		world.fail("%s has spent_rho=%v in round %d, expected at least %v",

@@ -19,6 +19,7 @@ from fedledger._signals import StopSignals, watch_stop_signals
 from fedledger._task import Task
 from fedledger._transport import (
     AgentError,
+    StudyEndedError,
     fetch_task,
     find_socket_path,
     is_worker_starting,
@@ -67,6 +68,8 @@ def run_trainer(
             try:
                 task, is_last = fetch_task(socket_path, runner.after_round, connect_timeout)
                 runner.run_task(task, is_last)
+            except StudyEndedError:
+                return
             except AgentError:
                 raise
             except RuntimeError:

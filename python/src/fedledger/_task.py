@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, SupportsFloat
 import numpy as np
 
 from fedledger._files import replace_synced_file
-from fedledger._format import SAMPLE_COUNT_KEY, Array, StoredTensor, encode_file
+from fedledger._format import SAMPLE_COUNT_KEY, Array, StoredTensor, encode_file, parse_file
 from fedledger._model import Tensors, convert_trained_tensors, copy_to_arrays, copy_to_state_dict, require_unsharded
 from fedledger._network import match_network
 from fedledger._patients import PATIENT_CLIP_NORM_KEY, sum_patient_steps
@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     import torch
 
 _METRIC_KEY_PREFIX = "fedledger.metric."
+_DATA_VERSION_KEY = "fedledger.data_version"
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class Task:
     """The verified global model of one round."""
 
     round_number: int
+    """The task's number. With several studies, that is the study's previous round plus 1."""
     deadline: float
     """Unix time by which to call `send`. It is conservative: an update counts until the round closes."""
     seed: int
@@ -58,6 +60,13 @@ class Task:
     """A private directory that outlasts rounds and processes."""
     patient_clip_norm: float | None = None
     """The ledger's `clip_norm` if it has `privacy_unit=patient`, which needs `send_patient_steps`."""
+    study: str = ""
+    """The study's name, or "" for the consortium's own model."""
+    query: dict[str, Any] | None = None
+    """The definition of the study, if that is a query."""
+    data_version: str | None = None
+    """Set it before sending to replace the agent's `data_version`. It is signed with the update, and public."""
+    _read_evaluated_model: Callable[[], bytes] = field(default=bytes, repr=False)
     _rules: str = field(default="", repr=False)
     _is_sent: bool = field(default=False, repr=False)
     _views: dict[str, View] = field(default_factory=dict, repr=False)
@@ -95,6 +104,14 @@ class Task:
         state_dict, self._views, self._unused = match_network(self._model, network)
         self._network = weakref.ref(network)
         return state_dict
+
+    def get_evaluated_model(self) -> "Task":
+        """Return the verified model that a query evaluates, for `get_arrays` and `get_state_dict`."""
+        content = self._read_evaluated_model()
+        if not content:
+            raise RuntimeError(f"the task of study {self.study!r} has no model to evaluate")
+        # Only the query's own task sends a result.
+        return Task(self.round_number, self.deadline, self.seed, parse_file(content), self._send_file, _is_sent=True)
 
     def send(
         self, tensors: Tensors, *, sample_count: int | None, metrics: Mapping[str, SupportsFloat] | None = None
@@ -153,7 +170,10 @@ class Task:
             raise RuntimeError(f"the update of round {self.round_number} has already been sent")
         if count is not None and (not isinstance(count, numbers.Integral) or count < 1):
             raise ValueError(f"{count_name} is {count!r}, expected a positive integer")
-        return {} if count is None else {SAMPLE_COUNT_KEY: str(count)}
+        metadata = {} if count is None else {SAMPLE_COUNT_KEY: str(count)}
+        if self.data_version is not None:
+            metadata[_DATA_VERSION_KEY] = str(self.data_version)
+        return metadata
 
     def _remove_views(self, tensors: Mapping[str, Any]) -> dict[str, Any]:
         for name, tensor in tensors.items():

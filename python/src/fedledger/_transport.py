@@ -28,12 +28,17 @@ class AgentError(RuntimeError):
     """The agent has rejected a request."""
 
 
+class StudyEndedError(Exception):
+    """The agent has stopped, because its study has ended."""
+
+
 def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_timeout: float = 300) -> Iterator[Task]:
-    """Yield the task of each round, up to the agent's last one.
+    """Yield the task of each round, up to the agent's last one or the end of the study.
 
     Without `directory`, a command that the agent started gets the one task of its round. Any other process connects
     to the agent of `directory`, by default $FEDLEDGER_DIRECTORY or the current one. It reconnects when the agent
-    restarts, and raises ConnectionError if there is none for `connect_timeout` seconds.
+    restarts, and raises ConnectionError if there is none for `connect_timeout` seconds. The directory of a study is
+    `studies/NAME` inside the workstation's.
 
     It yields nothing in a worker of multiprocessing that imports a script without a `__main__` guard.
     """
@@ -49,12 +54,16 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
             parse_file(Path(os.environ["FEDLEDGER_INPUT"]).read_bytes()),
             functools.partial(_write_output, Path(os.environ["FEDLEDGER_OUTPUT"])),
             state_directory=Path(state_directory) if state_directory else None,
+            _read_evaluated_model=_read_evaluated_file,
             **_parse_study_fields(lambda name: os.environ.get("FEDLEDGER_" + name.upper().replace("-", "_"), "")),
         )
         return
     after_round, is_last = 0, False
     while not is_last:
-        task, is_last = fetch_task(socket_path, after_round, connect_timeout)
+        try:
+            task, is_last = fetch_task(socket_path, after_round, connect_timeout)
+        except StudyEndedError:
+            return
         yield task
         # After an update, only a restarted agent that needs another one offers the same round.
         after_round = 0 if task._is_sent else task.round_number
@@ -107,12 +116,23 @@ def _parse_study_fields(get_field: Callable[[str], str]) -> dict[str, Any]:
         "applied_round_count": int(get_field("Applied-Rounds") or 0),
         "metric_names": tuple(filter(None, get_field("Metrics").split(","))),
         "patient_clip_norm": float(get_field("Patient-Clip-Norm") or 0) or None,
+        "study": get_field("Study"),
+        "query": json.loads(get_field("Query") or "null"),
     }
 
 
 def _read_header(headers: http.client.HTTPMessage, name: str) -> str:
     # The agent sends UTF-8, which http.client has decoded as Latin-1.
     return headers.get(f"Fedledger-{name}", "").encode("latin-1").decode()
+
+
+def _read_evaluated_file() -> bytes:
+    path = os.environ.get("FEDLEDGER_EVALUATED_MODEL")
+    return Path(path).read_bytes() if path else b""
+
+
+def _fetch_evaluated_model(socket_path: Path, round_number: int) -> bytes:
+    return _send_request(_connect(socket_path), "GET", f"/v1/rounds/{round_number}/evaluated-model")[1]
 
 
 def _write_output(path: Path, parts: Iterable[memoryview]) -> Outcome:
@@ -138,6 +158,7 @@ def fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> t
             parse_file(model),
             functools.partial(_send_update, socket_path, round_number),
             state_directory=socket_path.parents[1] / "trainer",
+            _read_evaluated_model=functools.partial(_fetch_evaluated_model, socket_path, round_number),
             **_parse_study_fields(functools.partial(_read_header, headers)),
         )
         return task, headers["Fedledger-Is-Last"] == "true"
@@ -175,6 +196,9 @@ def _connect_with_retries(socket_path: Path, timeout: float) -> http.client.HTTP
         try:
             return _connect(socket_path)
         except _DISCONNECTION_ERRORS as error:
+            with suppress(FileNotFoundError):
+                if socket_path.with_name("study-state").read_bytes() == b"ended\n":
+                    raise StudyEndedError from error
             if time.monotonic() >= deadline:
                 raise ConnectionError(
                     f"no agent listened on {socket_path} for {timeout} s; start `fedledger workstation run`"
