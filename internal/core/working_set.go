@@ -45,6 +45,30 @@ func computeHospitalBytes(context *round.Context, gateway identity.GatewayIndex)
 	return int64(context.Directory.GetEligibleCounts()[gateway.GetHospital()]) * getVectorBytes(context)
 }
 
+// Reserves holds the result of ComputeReserveBytes for the last round of each study that has had a recent one.
+type Reserves map[membership.StudyID]studyReserve
+
+type studyReserve struct {
+	round     uint64
+	sizeBytes int64
+}
+
+// UpdateReserve records the round of access and returns the largest reserve. The rounds of a small model would
+// otherwise release the memory that a large one then faults in again.
+func (reserves Reserves) UpdateReserve(access *Access, targetBytes int64) (sizeBytes int64) {
+	current := access.Context.Domain.Round
+	reserves[access.Context.Study.GetID()] = studyReserve{current, access.ComputeReserveBytes(targetBytes)}
+	for id, reserve := range reserves {
+		// Each due study has a round in that many.
+		if reserve.round+1+membership.MaxActiveStudies < current {
+			delete(reserves, id)
+		} else {
+			sizeBytes = max(sizeBytes, reserve.sizeBytes)
+		}
+	}
+	return sizeBytes
+}
+
 // ComputeReserveBytes returns the memory to keep resident between rounds, if Config.WorkingSetBytes is targetBytes.
 // From the default link rate on, that is all of a round without remote workstations. On a slower link, page
 // faults take a smaller part of the round, so the reserve shrinks with the rate.

@@ -129,6 +129,7 @@ func (light *Node) getPeerStatus() peers.Status {
 	status := peers.Status{Epoch: light.trust.verifier.GetEpoch()}
 	status.Round, status.Phase = light.getPosition()
 	status.HasWaitingWorkstations = light.sessions.HasWaitingWorkstations(light.peers.GetContactTimeout())
+	status.AwaitedStudies = light.sessions.AwaitedStudies
 	status.IsOutOfService = light.describeUnreadiness() != "" || !light.peers.IsHeardByQuorum(light.context.Committee)
 	if roles := light.roles; roles != nil {
 		status.Height = roles.eventCount

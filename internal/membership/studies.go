@@ -17,6 +17,15 @@ const (
 	MaxStudyID = 1 << 16
 )
 
+// StudyFilter is a set of studies that may also hold others whose IDs are congruent modulo 64.
+type StudyFilter uint64
+
+// Add adds study id.
+func (filter *StudyFilter) Add(id StudyID) { *filter |= 1 << (id % 64) }
+
+// Contains reports whether study id may have been added.
+func (filter *StudyFilter) Contains(id StudyID) bool { return *filter>>(id%64)&1 != 0 }
+
 // GetConsortium returns the membership whose embedded Study is study 0.
 func (membership *Membership) GetConsortium() *Membership {
 	return cmp.Or(membership.consortium, membership)

@@ -28,6 +28,7 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 		ReceiveBytesPerSecond: uint64(sender.Host.GetLinkRates().Receive),
 	}
 	status.HasWaitingWorkstations = sender.sessions.HasWaitingWorkstations(sender.peers.GetContactTimeout())
+	status.AwaitedStudies = sender.sessions.AwaitedStudies
 	roles := sender.roleManager.roles
 	status.IsOutOfService = roles == nil || sender.lag.isInEndedPhase() ||
 		!sender.peers.IsHeardByQuorum(sender.state.Committee)

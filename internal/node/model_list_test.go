@@ -25,7 +25,7 @@ func TestLongestModelListReachesAMember(t *testing.T) {
 		})
 	}
 	for _, validator := range cluster.Validators[:memberIndex] {
-		validator.Access.Context.Models = expected // Publishing that many rounds would take minutes.
+		validator.Access.Context.Snapshot.Models = expected // Publishing that many rounds would take minutes.
 	}
 	request := protocol.Request{Operation: protocol.ListModels}
 	for isComplete := false; !isComplete; request.Round = actual[len(actual)-1].Round + 1 {

@@ -81,6 +81,7 @@ func New(config core.Config) *Node {
 	node.releases = releaseGuard{replica: shared}
 	node.roleManager = roleManager{
 		replica: shared, shareKeys: &node.shareKeys, releases: &node.releases, onPhase: node.handleDeferredMessages,
+		demand:    demandTracker{replica: shared, named: map[membership.StudyID]demand{}},
 		departure: departureDetector{replica: shared, rejections: map[identity.PublicKey]rejectionPeriod{}},
 	}
 	node.lag = lagDetector{replica: shared}

@@ -72,6 +72,7 @@ type roleManager struct {
 	// endedStripes holds the stripes of the latest published round, or is nil.
 	endedStripes *aggregator.StripeServer
 	departure    departureDetector
+	demand       demandTracker
 }
 
 // startRoles takes up the roles of the current round, if this node is one of its validators.
@@ -150,6 +151,7 @@ func (manager *roleManager) enterPhase() {
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.Self = roles.self
 	roles.timer.TaskDueAt = manager.taskClock.GetDueTime(state.Study.GetID())
+	roles.timer.ListAwaitedStudies = manager.demand.listAwaitedStudies
 	roles.timer.RunClock = manager.RunClock
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
 	roles.timer.IsVerifyingShardSince = roles.custodian.IsVerifyingShardSince
@@ -246,27 +248,30 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	}
 	now := manager.Host.Now()
 	age := now.Sub(manager.openedAt)
+	start := state.GetCheckInStart()
+	isDue := age >= start.Latest && !now.Before(timer.TaskDueAt)
+	isEndNeeded := state.Governance.IsChangeWaiting() || !isDue && len(manager.demand.listAwaitedStudies(true)) > 0
 	if len(state.CheckIns) == 0 {
-		manager.updateIdleRound()
-		start := state.GetCheckInStart()
-		return start.HasLatest && age >= start.Latest && !now.Before(timer.TaskDueAt)
+		manager.updateIdleRound(isEndNeeded)
+		return start.HasLatest && isDue
 	}
 	// A change does not wait for the training time. The minimum age keeps one hospital's changes from ending each round
 	// before the others have checked in again.
 	timeout := time.Duration(state.Study.Settings.CheckInTimeout)
-	if state.Governance.IsChangeWaiting() && age >= timeout && timer.TaskDueAt.Sub(now) > timeout {
+	if isEndNeeded && age >= timeout && timer.TaskDueAt.Sub(now) > timeout {
 		timer.SubmitIdleNotice()
 	}
 	return true
 }
 
-// updateIdleRound asks to end a round without a check-in if a change is waiting, or if it has reached maxPausedRoundAge.
-func (manager *roleManager) updateIdleRound() {
+// updateIdleRound asks to end a round without a check-in if it has reached maxPausedRoundAge, or with isEndNeeded, which
+// reports that a change or another study waits.
+func (manager *roleManager) updateIdleRound(isEndNeeded bool) {
 	state := manager.state
 	roles := manager.roles
 	isPausedRoundOver := state.Study.IsTrainingPaused() &&
 		manager.Host.Now().Sub(state.GetTime()).Abs() >= maxPausedRoundAge
-	if !state.Governance.IsChangeWaiting() && !isPausedRoundOver {
+	if !isEndNeeded && !isPausedRoundOver {
 		return
 	}
 	now, settings := manager.Host.Now(), &state.Study.Settings

@@ -157,3 +157,62 @@ func TestProposalOfAStudyNeedsItsTrainer(t *testing.T) {
 			len(response.Body))
 	}
 }
+
+// runUntilBackoff lets each study that has a task abort until its backoff exceeds 8 minutes.
+func runUntilBackoff(t *testing.T, cluster *nodetest.Cluster, studies ...[]*nodetest.Workstation) {
+	t.Helper()
+	cluster.RunFor(4 * time.Minute)
+	for _, joined := range studies {
+		if view, _ := cluster.GetSnapshot().GetStudy(joined[0].Study); time.Duration(view.Schedule.Backoff) < 8*time.Minute {
+			t.Fatalf("the schedule is %+v, expected a backoff of 8m or more", view.Schedule)
+		}
+	}
+}
+
+// awaitRound has each of workstations wait for the next round of its study, and again after each answer.
+func awaitRound(cluster *nodetest.Cluster, workstations ...*nodetest.Workstation) {
+	for _, workstation := range workstations {
+		request := protocol.Request{
+			Operation: protocol.GetOpening, Study: workstation.Study, Round: cluster.GetSnapshot().Domain.Round + 1,
+		}
+		session := nodetest.OpenSession(workstation.Home.Core, workstation.Key.GetPublicKey())
+		session.HandleRequest(&request, func(*protocol.Response) {
+			cluster.RunAfter(time.Second, func() { awaitRound(cluster, workstation) })
+		})
+	}
+}
+
+func TestReturningWorkstationsEndTheBackoffOnAnIdleLedger(t *testing.T) {
+	cluster := newPausedCluster(t)
+	returning, off := startStudy(cluster, "first", 5), startStudy(cluster, "second", 7)
+	runUntilBackoff(t, cluster, returning, off)
+	if cluster.GetSnapshot().OpenStudy == returning[0].Study {
+		returning = off
+	}
+	idleRound := cluster.GetSnapshot().Domain.Round
+	awaitRound(cluster, returning[:4]...)
+	cluster.RunFor(20 * time.Second)
+	if actual := cluster.GetSnapshot().Domain.Round; actual != idleRound {
+		t.Fatalf("the round is %d, expected %d, because two hospitals cannot finish a round", actual, idleRound)
+	}
+	awaitRound(cluster, returning[4:]...)
+	cluster.RunRound(returning...)
+}
+
+func TestWaitingWorkstationsEndTheBackoffOnceOnABusyLedger(t *testing.T) {
+	cluster := newPausedCluster(t)
+	broken, active := startStudy(cluster, "broken", 5), startStudy(cluster, "active", 7)
+	runUntilBackoff(t, cluster, broken, active)
+	awaitRound(cluster, active...)
+	cluster.RunRound(active...)
+	awaitRound(cluster, broken...)
+	firstRound := cluster.GetSnapshot().Domain.Round
+	const roundCount = 10
+	for range roundCount {
+		cluster.RunFor(2 * time.Second)
+		cluster.RunRound(active...)
+	}
+	if emptyCount := cluster.GetSnapshot().Domain.Round - firstRound - roundCount; emptyCount != 1 {
+		t.Errorf("the study whose workstations never check in had %d rounds, expected 1", emptyCount)
+	}
+}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -133,6 +134,8 @@ type Notice struct {
 	UnixMillis int64
 	// NormLevels is, in a dropout notice before protocol 5, what BatchManifest.NormLevels is now.
 	NormLevels model.NormLevels `cbor:",omitempty"`
+	// AwaitedStudies lists those whose backoff should end, because their workstations have returned.
+	AwaitedStudies []membership.StudyID `cbor:",omitempty"`
 }
 
 // Recovery holds its author's shares, 32 bytes each, of the secrets that mask.Graph.ListPublishedSecrets or an

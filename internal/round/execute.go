@@ -116,7 +116,9 @@ func (state *State) recordNotice(payload *protocol.Payload) {
 	}
 	timesByAuthor := state.noticeTimes[payload.Kind]
 	if _, isCounted := timesByAuthor[payload.Author]; !isCounted {
-		timesByAuthor[payload.Author] = decodeValidated[protocol.Notice](payload).UnixMillis
+		notice := decodeValidated[protocol.Notice](payload)
+		timesByAuthor[payload.Author] = notice.UnixMillis
+		state.recordAwaitedStudies(payload.Author, notice.AwaitedStudies)
 	}
 }
 

@@ -1,9 +1,11 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -37,6 +39,8 @@ type Schedule struct {
 	Due DueTime `cbor:",omitzero"`
 	// Backoff is 0 unless the last round that had its whole check_in_timeout aborted for lack of workstations.
 	Backoff membership.Duration `cbor:",omitempty"`
+	// IsBackedOff is set while Due includes Backoff.
+	IsBackedOff bool `cbor:",omitempty"`
 	// IdleRoundCount counts the study's latest rounds that had no check-in or ended for a change.
 	IdleRoundCount uint64 `cbor:",omitempty"`
 }
@@ -67,11 +71,26 @@ func (state *State) scheduleStudy(view StudyView) {
 		schedule.Backoff = state.computeBackoff()
 		delay := membership.Duration(max(trainingDelay, periodDelay)) + schedule.Backoff
 		schedule.Due = DueTime{state.UnixMillis, delay}
-	case isTaskChanged:
+		schedule.IsBackedOff = schedule.Backoff > 0
+	case isTaskChanged, state.isAwaited(view.Membership.GetID()):
+		schedule.IsBackedOff = false
 		// The change may have removed the cause of the backoff. If not, the next abort continues it.
 		delay := max(trainingDelay, min(periodDelay, schedule.Due.GetRemaining(state.UnixMillis)))
 		schedule.Due = DueTime{state.UnixMillis, membership.Duration(delay)}
 	}
+}
+
+func (state *State) recordAwaitedStudies(author identity.ValidatorIndex, studies []membership.StudyID) {
+	for _, id := range studies {
+		if !slices.Contains(state.awaiting[id], author) {
+			state.awaiting[id] = append(state.awaiting[id], author)
+		}
+	}
+}
+
+// isAwaited reports whether f+1 validators, and so an honest one, have asked to end the backoff of study id.
+func (state *State) isAwaited(id membership.StudyID) bool {
+	return len(state.awaiting[id]) >= state.Committee.GetThreshold()
 }
 
 // wasPreempted reports whether the round has ended for a change before its workstations had their time to check in.

@@ -89,6 +89,8 @@ type State struct {
 	hasTooLittleNoise bool
 	// leftHospitals lists those that have left the study during the check-in phase.
 	leftHospitals []string
+	// awaiting holds, for each study, the validators whose notices have named it.
+	awaiting map[membership.StudyID][]identity.ValidatorIndex
 	// nextSubject is set by the result of an investigated round.
 	nextSubject *investigation.Subject
 	// evaluation is StudyState.Evaluation with the round's own result.
@@ -155,6 +157,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
 		noticeReports:    map[identity.ValidatorIndex]HospitalReport{},
+		awaiting:         map[membership.StudyID][]identity.ValidatorIndex{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.Governance.SetStudyContext(governance.StudyContext{

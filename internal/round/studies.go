@@ -31,7 +31,8 @@ func (state *State) carryStudies(next *Snapshot, transition *governance.Transiti
 				Header: state.newHeader(auditlog.TypeStudy), Study: id, IsEnded: true, IsDeleted: true,
 			})
 		case study == nil:
-		case isEdited, id == state.Study.GetID(), isEnrollmentChanged && !study.IsEnded, state.hasInvestigationFailed(id):
+		case isEdited, id == state.Study.GetID(), state.isAwaited(id),
+			isEnrollmentChanged && !study.IsEnded, state.hasInvestigationFailed(id):
 			state.carryStudy(next, id, transition.Replacements[id])
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
 	"tavora.example/fedledger/internal/wire"
@@ -50,6 +51,9 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 			if notice.UnixMillis < 0 || notice.UnixMillis > auditlog.MaxUnixMillis {
 				return fmt.Errorf("notice time is %d ms, expected 0 to %d",
 					notice.UnixMillis, int64(auditlog.MaxUnixMillis))
+			}
+			if count := len(notice.AwaitedStudies); count > 1+membership.MaxActiveStudies {
+				return fmt.Errorf("notice names %d studies, expected at most %d", count, 1+membership.MaxActiveStudies)
 			}
 			return notice.NormLevels.Validate()
 		})

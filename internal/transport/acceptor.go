@@ -89,6 +89,8 @@ type Acceptor struct {
 	isClient          func(identity.PublicKey) bool
 	formerKeys        FormerKeys
 	departureLimiters map[identity.PublicKey]*rate.Limiter
+	// previousShardBytes admits the late stripes of the last round, whose study may have had a larger model.
+	previousShardBytes int
 	// handshakes is in order of arrival.
 	handshakes []*handshake
 	sources    map[netip.Prefix]*handshakeSource
@@ -175,7 +177,10 @@ func (acceptor *Acceptor) setPeers(peers map[identity.PublicKey]string, maxBodyB
 func (acceptor *Acceptor) SetPolicy(policy ratelimit.Policy) {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
-	acceptor.config.Mesh.maxShardBytes.Store(int64(policy.ShardBytes))
+	if previous := acceptor.config.Mesh.limitPolicy; previous.Round != policy.Round {
+		acceptor.previousShardBytes = previous.ShardBytes
+	}
+	acceptor.config.Mesh.maxShardBytes.Store(int64(max(policy.ShardBytes, acceptor.previousShardBytes)))
 	acceptor.config.Mesh.limitPolicy = policy
 	isNewRound := acceptor.accounts.SetPolicy(policy)
 	for key, state := range acceptor.keys {

@@ -239,13 +239,14 @@ func runNode(
 	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger, tasks)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
 	nodeConfig.ReportReadiness = clients.ReportReadiness
+	reserves := core.Reserves{}
 	nodeConfig.SetAccess = func(access *core.Access) {
 		shutdown.recordAddress(access)
 		acceptor.SetPolicy(newLimitPolicy(access, nodeConfig.Key.GetPublicKey()))
 		acceptor.SetFormerKeys(access)
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
-		heap.Reserve(heap.AddGarbage(access.ComputeReserveBytes(nodeConfig.WorkingSetBytes)))
+		heap.Reserve(heap.AddGarbage(reserves.UpdateReserve(access, nodeConfig.WorkingSetBytes)))
 	}
 	if options.IsLightGateway {
 		logic = light.New(nodeConfig, node.MessageTypes)

@@ -10,6 +10,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -47,6 +48,8 @@ type Status struct {
 	// HasWaitingWorkstations announces that a workstation of the sender's hospital has recently found the sender not
 	// ready. It applies to the receiver's check-in phase, which the sender may not have reached yet.
 	HasWaitingWorkstations bool
+	// AwaitedStudies has those for whose round a workstation of the sender's hospital waits.
+	AwaitedStudies membership.StudyFilter
 	// ReceiveBytesPerSecond is the rate of the sender's downlink.
 	ReceiveBytesPerSecond uint64
 	// Remaining is the time until the sender's deadline for Phase, 0 if its timer is not running, and negative once

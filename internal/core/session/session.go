@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -24,6 +25,8 @@ type Manager struct {
 	// FailureReports holds the latest report of each of the hospital's workstations by ID, so its enrollments bound the
 	// memory.
 	FailureReports map[uint32]protocol.FailureReport
+	// AwaitedStudies is peers.Status.AwaitedStudies, as of the last AnswerRequests.
+	AwaitedStudies membership.StudyFilter
 
 	host      host.Host
 	getAccess func() *core.Access
@@ -50,6 +53,7 @@ func (manager *Manager) OpenSession(key identity.PublicKey) *Session {
 
 // AnswerRequests answers the waiting requests that the state now allows.
 func (manager *Manager) AnswerRequests() {
+	manager.AwaitedStudies = 0
 	for _, session := range slices.Clone(manager.waiting) {
 		session.advance()
 	}

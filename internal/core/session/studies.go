@@ -53,6 +53,9 @@ func (request *Request) answerOpening() {
 	isAwaited := request.Round != 0 && !request.IsAnyStudy && study.Task <= request.Round && !study.Record.IsEnded
 	if openStudy == request.Study || !isAwaited {
 		request.Source.AnswerOpening(openStudy != request.Study)
+	} else if awaited := &request.session.manager.AwaitedStudies; !awaited.Contains(request.Study) &&
+		request.IsFromOwnWorkstation() {
+		awaited.Add(request.Study)
 	}
 }
 

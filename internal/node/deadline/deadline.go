@@ -38,6 +38,8 @@ type Timer struct {
 	IsGatewayComputing    func() bool
 	// TaskDueAt is the end of the study's training time, before which check_in_timeout does not run.
 	TaskDueAt time.Time
+	// ListAwaitedStudies, if not nil, completes each notice.
+	ListAwaitedStudies func(isIdle bool) []membership.StudyID
 	// RunClock, if not nil, measures the grace period and the silence of gateways.
 	RunClock *host.RunClock
 

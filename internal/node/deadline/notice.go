@@ -122,5 +122,8 @@ func (timer *Timer) sendNotice(kind protocol.PayloadKind) {
 		return
 	}
 	notice := protocol.Notice{UnixMillis: timer.host.Now().UnixMilli()}
+	if timer.ListAwaitedStudies != nil {
+		notice.AwaitedStudies = timer.ListAwaitedStudies(kind == protocol.PayloadIdleNotice)
+	}
 	timer.ledger.Submit(kind, wire.Encode(notice))
 }
