@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/consensus"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -41,5 +43,38 @@ func TestMissingDataIsNotLookedUpOnDiskInEachEvent(t *testing.T) {
 			cluster.withholdKinds(nil)
 			cluster.requireCaughtUp(lagging, 5*time.Second)
 		})
+	}
+}
+
+// A search of all hospitals for each peer and each missing part took 60·600·600 comparisons in each pass.
+func TestFetchPassReadsTheHospitalsOnce(t *testing.T) {
+	const memberCount = 600
+	cluster := startCluster(t, 4, Options{})
+	order := cluster.listNextLeaders(4)
+	lagging := order[3]
+	cluster.withholdKinds(lagging, KindPayloads)
+	for _, body := range []string{"first", "second", "third"} {
+		order[1].submitBody(body)
+		cluster.RunFor(time.Second)
+	}
+	ledger, instance := lagging.ledger, lagging.ledger.instance
+	var hospitals []membership.Hospital
+	for index := range memberCount {
+		key := identity.PublicKey{byte(index), byte(index >> 8), 1}
+		hospitals = append(hospitals, membership.Hospital{Key: key, IsMember: true})
+		ledger.peers.notePeer(ledger.self, key, instance.host.Now())
+	}
+	readCount := 0
+	ledger.config.GetHospitals = func() []membership.Hospital {
+		readCount++
+		return hospitals
+	}
+	instance.fetcher.payloads.updatedAt = time.Time{}
+	instance.fetchPayloads()
+	if partCount := len(instance.fetcher.parts); partCount != 3 || readCount != 1 {
+		t.Errorf("a pass over %d parts read the hospitals %d times, expected 3 parts and 1 read", partCount, readCount)
+	}
+	if peerCount := len(instance.listServingPeers()); peerCount != 3 {
+		t.Errorf("%d peers may serve the parts, expected the 3 other validators", peerCount)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/ledger/safety"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -37,6 +38,8 @@ type chainFetch struct {
 	// Data of the block at height is missing since missingSince, which is zero if none is.
 	height                  uint64
 	missingSince, updatedAt time.Time
+	// No update precedes nextUpdateAt, which bounds their share of the event loop.
+	nextUpdateAt time.Time
 }
 
 func (fetch *chainFetch) updateItems(items ...transfer.Item) {
@@ -78,7 +81,8 @@ func (instance *instance) isFetchDue(fetch *chainFetch, height uint64) bool {
 	}
 	fetch.height = height
 	isInTransit := now.Sub(fetch.missingSince) < instance.getStallTimeout()/2 && !instance.isFarBehind()
-	if !fetch.isRequested && isInTransit || now.Sub(fetch.updatedAt) < instance.getTickInterval()/2 {
+	if !fetch.isRequested && isInTransit || now.Sub(fetch.updatedAt) < instance.getTickInterval()/2 ||
+		now.Before(fetch.nextUpdateAt) {
 		return false
 	}
 	fetch.updatedAt = now
@@ -103,12 +107,13 @@ func (instance *instance) fetchBlocks() {
 		request.Missing = *fetcher.missingBlock
 	}
 	if instance.isFetchDue(&fetcher.blocks, request.Height+1) {
+		peers := instance.listServingPeers()
 		fetcher.blocks.updateItems(transfer.Item{
 			ID:          fetcher.blockAnswerCount,
 			Request:     consensus.NewMessage(KindBlockRequest, instance.committee.Epoch, request),
 			SizeBytes:   assumedAnswerBytes,
 			NeededCount: 1,
-			Sources:     instance.listSources(request.Height+1, fetcher.missingBlock != nil),
+			Sources:     instance.listSources(peers, request.Height+1, fetcher.missingBlock != nil),
 		})
 	}
 }
@@ -122,20 +127,34 @@ func (instance *instance) getLeaderKey() identity.PublicKey {
 	return instance.committee.Keys[instance.replica.GetLeader()]
 }
 
+// listServingPeers returns the live validators. The fault limit does not cover light gateways, so none of them gets a
+// turn.
+func (instance *instance) listServingPeers() []*peer {
+	isLight := map[identity.PublicKey]bool{}
+	for _, key := range membership.ListLightGateways(instance.ledger.config.GetHospitals()) {
+		isLight[key] = true
+	}
+	for _, key := range instance.committee.Keys {
+		delete(isLight, key)
+	}
+	now := instance.host.Now()
+	return slices.DeleteFunc(slices.Clone(instance.ledger.peers.order), func(peer *peer) bool {
+		return !peer.isAlive(now) || isLight[peer.key]
+	})
+}
+
 // listSources returns the peers to ask, in turn, for the block at height or its payloads. If isCertified, those are the
 // signers of the highest certificate. A claim of height adds only the claimant's own turn, so false claims cannot
 // displace an honest source.
-func (instance *instance) listSources(height uint64, isCertified bool) []identity.PublicKey {
-	committee, now := instance.committee, instance.host.Now()
+func (instance *instance) listSources(peers []*peer, height uint64, isCertified bool) []identity.PublicKey {
+	committee := instance.committee
 	isSigner := map[identity.PublicKey]bool{}
 	for _, attestation := range instance.replica.GetCertificates().Highest.Attestations {
 		isSigner[committee.Keys[attestation.Signer]] = true
 	}
 	var holders, leaders, others []identity.PublicKey
-	for _, peer := range instance.ledger.peers.order {
+	for _, peer := range peers {
 		switch {
-		case !peer.isAlive(now) || instance.isLightGateway(instance.findAuthor(peer.key)):
-			// The fault limit does not cover light gateways, so none of them gets a turn.
 		case isCertified && peer.key == instance.getLeaderKey():
 			leaders = append(leaders, peer.key)
 		case peer.hasExecuted(committee.Epoch, height) || isCertified && isSigner[peer.key]:

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// passIntervalFactor limits fetchOffers to a tenth of the event loop's time, because no peer is charged for it.
+	// passIntervalFactor limits each kind of fetch to a tenth of the event loop's time, because no peer is charged.
 	passIntervalFactor = 10
 	// maxPassInterval applies after a pass in which the process was suspended.
 	maxPassInterval = time.Second

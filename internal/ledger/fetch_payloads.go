@@ -39,11 +39,16 @@ func (instance *instance) fetchPayloads() {
 	}
 	instance.fetcher.parts = instance.listMissingParts()
 	var items []transfer.Item
+	peers := instance.listServingPeers()
+	sourcesByHeight := map[uint64][]identity.PublicKey{}
 	for _, part := range instance.fetcher.parts {
 		// Until a certificate covers the payloads, only the proposer is known to hold them.
 		sources := []identity.PublicKey{instance.getLeaderKey()}
-		if !part.isProposed {
-			sources = instance.listSources(part.locators[0].Height, true)
+		if height := part.locators[0].Height; !part.isProposed {
+			if sourcesByHeight[height] == nil {
+				sourcesByHeight[height] = instance.listSources(peers, height, true)
+			}
+			sources = sourcesByHeight[height]
 		}
 		items = append(items, transfer.Item{
 			ID: part.id, Request: consensus.NewMessage(KindPayloadRequest, instance.committee.Epoch, part.locators),
@@ -51,6 +56,9 @@ func (instance *instance) fetchPayloads() {
 		})
 	}
 	fetch.updateItems(items...)
+	// The answers need the event loop too, and a validator that lags has the least of it to spare.
+	passDuration := instance.host.Now().Sub(fetch.updatedAt)
+	fetch.nextUpdateAt = fetch.updatedAt.Add(min(passIntervalFactor*passDuration, maxPassInterval))
 }
 
 // notePayloads ends the request to from, if the payloads that it has just sent complete its part.

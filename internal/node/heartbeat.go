@@ -56,9 +56,12 @@ func (sender *heartbeatSender) sendHeartbeat() {
 
 // sendStatus sends each of recipients a heartbeat with its own echo.
 func (sender *heartbeatSender) sendStatus(recipients ...identity.PublicKey) {
+	if len(recipients) == 0 {
+		return
+	}
 	status := sender.getPeerStatus()
 	var slotCounts map[gateway.Account]int
-	if sender.roleManager.roles != nil && sender.roleManager.roles.custodian != nil && len(recipients) > 0 {
+	if sender.roleManager.roles != nil && sender.roleManager.roles.custodian != nil {
 		slotCounts = sender.roleManager.roles.custodian.CountUsedSlots()
 	}
 	for _, key := range recipients {

@@ -24,6 +24,9 @@ const (
 
 	// maxUrgentRunLength keeps a peer that floods the consensus lane from starving the other classes.
 	maxUrgentRunLength = 32
+	// After urgent events have kept others waiting for maxUrgentRunTime, those get a turn of half that time. Otherwise a
+	// saturated loop would never reach the payloads whose absence causes the urgent work (journal/late-validators.md).
+	maxUrgentRunTime = 10 * time.Millisecond
 )
 
 // eventLoop implements host.Host. Its queues have no bound of their own: the transport limits the messages of each
@@ -41,6 +44,8 @@ type eventLoop struct {
 	queues          [classCount]fairQueue
 	urgentRunLength int
 	lastOtherClass  eventClass
+	// urgentRunTime counts toward maxUrgentRunTime, and otherTurnTime is the rest of the other classes' turn.
+	urgentRunTime, otherTurnTime time.Duration
 }
 
 func newEventLoop(ctx context.Context) *eventLoop {
@@ -68,7 +73,7 @@ func (loop *eventLoop) postFrom(source any, class eventClass, event func()) {
 func (loop *eventLoop) takeEvent() func() {
 	loop.mutex.Lock()
 	defer loop.mutex.Unlock()
-	if loop.queues[classUrgent].eventCount == 0 || loop.urgentRunLength == maxUrgentRunLength {
+	if loop.queues[classUrgent].eventCount == 0 || loop.urgentRunLength == maxUrgentRunLength || loop.otherTurnTime > 0 {
 		loop.urgentRunLength = 0
 		for range classCount - 1 {
 			loop.lastOtherClass = loop.lastOtherClass%(classCount-1) + 1
@@ -76,6 +81,8 @@ func (loop *eventLoop) takeEvent() func() {
 				return loop.popEvent(loop.lastOtherClass)
 			}
 		}
+		loop.urgentRunTime = 0
+		loop.otherTurnTime = 0
 	}
 	if loop.queues[classUrgent].eventCount == 0 {
 		return nil
@@ -93,6 +100,19 @@ func (loop *eventLoop) popEvent(class eventClass) func() {
 		loop.mutex.Lock()
 		defer loop.mutex.Unlock()
 		loop.queues[class].chargeSource(source, duration)
+		loop.chargeClass(class, duration)
+	}
+}
+
+func (loop *eventLoop) chargeClass(class eventClass, duration time.Duration) {
+	if class != classUrgent {
+		loop.otherTurnTime = max(0, loop.otherTurnTime-duration)
+		return
+	}
+	loop.urgentRunTime += duration
+	if loop.urgentRunTime >= maxUrgentRunTime {
+		loop.urgentRunTime = 0
+		loop.otherTurnTime = maxUrgentRunTime / 2
 	}
 }
 

@@ -30,6 +30,33 @@ func TestUrgentEventsRunFirstWithoutStarvingOthers(t *testing.T) {
 	}
 }
 
+func TestSlowUrgentEventsLeaveTheOthersAThirdOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const payloadCount, payloadTime = 1000, 100 * time.Microsecond
+		loop := newEventLoop(t.Context())
+		var repeatUrgentEvent func()
+		repeatUrgentEvent = func() {
+			time.Sleep(time.Millisecond)
+			loop.post(classUrgent, repeatUrgentEvent)
+		}
+		loop.post(classUrgent, repeatUrgentEvent)
+		handledCount := 0
+		for range payloadCount {
+			loop.post(eventClass(wire.LanePayload), func() {
+				time.Sleep(payloadTime)
+				handledCount++
+			})
+		}
+		start := time.Now()
+		for handledCount < payloadCount {
+			loop.takeEvent()()
+		}
+		if elapsed, expected := time.Since(start), 3*payloadCount*payloadTime; (elapsed - expected).Abs() > expected/10 {
+			t.Errorf("the payloads took %v, expected about %v", elapsed, expected)
+		}
+	})
+}
+
 func TestCancelStopsTimerThatAlreadyFired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := newEventLoop(t.Context())
