@@ -31,6 +31,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A phase ends when the gateways are drained](drained-gateways.md) | |
 | [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Survivors and weights](survivors-and-weights.md) | |
+| [Many studies in one state machine](studies.md) | |
 
 ## Secure aggregation
 
