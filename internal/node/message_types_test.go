@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,8 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 	manifest := protocol.BatchManifest{
 		Commitment:        protocol.BatchCommitment{Members: make([]protocol.BatchMember, memberCount)},
 		Countersignatures: repeatValue(protocol.Countersignature{Fingerprint: fingerprint}, memberCount),
+		Provenances: repeatValue(protocol.Provenance{DataVersion: strings.Repeat("v", protocol.MaxDataVersionBytes)},
+			memberCount),
 	}
 	evidence := &layerproof.BatchEvidence{
 		Members:     repeatValue(layerproof.Evidence{Proof: make([]byte, normproof.ProofLength)}, memberCount),

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -219,6 +220,12 @@ func FuzzExecutePayload(f *testing.F) {
 		newPayload(0, protocol.PayloadResult, protocol.Result{}),
 		newPayload(0, protocol.PayloadEquivocation, protocol.Equivocation{Offender: 3}),
 		newPayload(0, protocol.PayloadEquivocation, protocol.Equivocation{Offender: 4}),
+		newPayload(0, protocol.PayloadGovernance, governance.Submission{
+			Action: newProposal(newStudyChange("lung", []int{0, 1, 2}, newExactSettings())),
+		}),
+		newPayload(0, protocol.PayloadGovernance, governance.Submission{
+			Action: governance.Action{Lead: new(newLeadQuery("ages", true))},
+		}),
 		newPayload(0, protocol.PayloadRosterNotice, nil), newPayload(0, protocol.PayloadGovernance, nil),
 	} {
 		f.Add(uint8(payload.Kind), payload.Body)

@@ -53,20 +53,40 @@ func (recorder *recorder) copyBlocks() {
 }
 
 // recordRound publishes and investigates a round with one dropout, during which a quorum approves changes.
-func (recorder *recorder) recordRound(changes ...governance.Change) {
+func (recorder *recorder) recordRound(workstations []*nodetest.Workstation, changes ...governance.Change) {
 	cluster := recorder.cluster
-	credited := cluster.Workstations[1:]
-	cluster.CheckIn(cluster.Workstations...)
+	credited := workstations[1:]
+	cluster.CheckIn(workstations...)
 	cluster.Mask(credited...)
 	cluster.Upload(credited...)
 	for _, change := range changes {
 		cluster.ApproveChange(change)
 	}
 	result := cluster.RequirePublished(credited...)
-	request := protocol.Request{Operation: protocol.GetArtifact, Digest: &result.AggregateDigest}
+	request := protocol.Request{Operation: protocol.GetArtifact, Digest: &result.AggregateDigest, Study: result.Study}
 	response := credited[0].Home.Call(credited[0].Key, request)
 	recorder.ledger.Aggregates[result.Round] = field.AsVector[int32](response.Body)
 	recorder.copyBlocks()
+}
+
+// recordStudy runs a study of three hospitals. The investigation of its first round falls into a round of study 0.
+func (recorder *recorder) recordStudy() {
+	cluster := recorder.cluster
+	id := cluster.CreateStudy(nodetest.StudyOptions{
+		Name: "lung", Hospitals: []int{0, 1, 2}, ParameterCount: nodetest.ParameterCount,
+	})
+	recorder.copyBlocks()
+	var joined []*nodetest.Workstation
+	for hospital := range 3 {
+		joined = append(joined, cluster.JoinStudy(id, hospital)...)
+		recorder.copyBlocks()
+	}
+	recorder.recordRound(joined)
+	cluster.Validators[0].SubmitAction(&governance.Action{
+		Lead: &governance.Change{Kind: governance.PauseTraining, Study: id},
+	})
+	recorder.copyBlocks()
+	recorder.recordRound(cluster.Workstations, governance.Change{Kind: governance.EndStudy, Study: id})
 }
 
 func derivePublicKey(label string) identity.PublicKey {
@@ -83,9 +103,9 @@ func TestRecordLedger(t *testing.T) {
 	// Of two equal changes in one round, the second is rejected with a reason that holds the name.
 	addition := governance.Change{Kind: governance.AddAuditor, Name: unusualName, Key: derivePublicKey("auditor")}
 	removal := governance.Change{Kind: governance.RemoveAuditor, Name: unusualName}
-	recorder.recordRound(addition, addition)
-	recorder.recordRound(removal, removal)
-	recorder.recordRound(
+	recorder.recordRound(cluster.Workstations, addition, addition)
+	recorder.recordRound(cluster.Workstations, removal, removal)
+	recorder.recordRound(cluster.Workstations,
 		governance.Change{Kind: governance.SetAddress, Name: "hospital-3", Address: "[fe80::1%eth0]:07400"},
 		governance.Change{Kind: governance.SetSettings, Settings: map[string]string{
 			"grace_period": "0.1234567890123m1µs", "min_survivor_fraction": "3e-1", "retained_rounds": "2",
@@ -95,6 +115,8 @@ func TestRecordLedger(t *testing.T) {
 	cluster.CheckIn(cluster.Workstations[0])
 	cluster.WaitForResult(cluster.Workstations[0])
 	recorder.copyBlocks()
+
+	recorder.recordStudy()
 
 	cluster.Validators[0].SubmitAction(&governance.Action{Revoke: []string{"workstation-0"}})
 	cluster.Validators[0].SubmitAction(&governance.Action{Enroll: []governance.Enrollment{
@@ -110,6 +132,7 @@ func TestRecordLedger(t *testing.T) {
 	}
 	for _, expected := range []string{
 		`"model_applied":true`, `"abort_reason"`, `"outcome":"rejected"`, `"type":"epoch"`, `"investigation_end"`,
+		`"type":"consent"`, `"type":"lead_change"`, `"type":"task"`, `"ended":true`,
 		`"workstation":"` + "\U0002ebf0",
 	} {
 		if !strings.Contains(log, expected) {

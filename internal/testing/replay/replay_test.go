@@ -35,15 +35,19 @@ type storedLedger struct {
 
 // replica executes a storedLedger.
 type replica struct {
-	ledger  *storedLedger
-	state   *round.State
-	model   []byte
+	ledger *storedLedger
+	state  *round.State
+	// models holds the files of the initial models and of each published round, by digest.
+	models  map[wire.Digest][]byte
 	entries []string
 }
 
 func newReplica(ledger *storedLedger) *replica {
 	snapshot, genesisEntry := round.NewGenesisSnapshot(&membership.Genesis{Charter: ledger.Charter})
-	created := &replica{ledger: ledger, model: ledger.InitialModel, entries: []string{string(genesisEntry)}}
+	created := &replica{
+		ledger: ledger, entries: []string{string(genesisEntry)},
+		models: map[wire.Digest][]byte{wire.HashBytes(ledger.InitialModel): ledger.InitialModel},
+	}
 	created.openRound(snapshot)
 	return created
 }
@@ -82,8 +86,10 @@ func (replica *replica) applyAggregate(t *testing.T) {
 	manifest := &state.Study.Manifest
 	aggregate := replica.ledger.Aggregates[state.Domain.Round]
 	normTest := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
-	replica.model, _ = manifest.ApplyAggregate(replica.model, aggregate, state.GetEncoding(), closure.Weight, normTest)
-	if digest := wire.HashBytes(replica.model); digest != state.Result.ModelDigest {
+	base := replica.models[state.StudyState.Model]
+	file, _ := manifest.ApplyAggregate(base, aggregate, state.GetEncoding(), closure.Weight, normTest)
+	replica.models[state.Result.ModelDigest] = file
+	if digest := wire.HashBytes(file); digest != state.Result.ModelDigest {
 		t.Errorf("round %d gives model %v, expected %v", state.Domain.Round, digest, state.Result.ModelDigest)
 	}
 }
