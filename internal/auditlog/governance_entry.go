@@ -10,7 +10,7 @@ import (
 
 // Values of Header.Type for governance.
 //
-// Proposal, Approval and Rejection entries lie between a round's RoundOpen and its RoundResult. The entries of the other
+// Proposal, Approval and Rejection entries lie between a round's RoundOpen and its RoundResult. The other
 // types follow the RoundResult, carry its round, and take effect in the next round; an Epoch entry, if
 // any, comes after them. The genesis file and these entries therefore give the members of every round.
 const (

@@ -33,12 +33,12 @@ func (executor *Executor) GetIdleTimeout() time.Duration {
 	return min(timeout, time.Duration(executor.current.GetStudy(executor.studies.OpenStudy).Settings.CheckInTimeout))
 }
 
-// IsPauseApproved reports whether a quorum has approved a pause or the end of the round's study, which waits for the end
-// of the round.
+// IsPauseApproved reports whether a quorum has approved a pause or the end of the round's study, which waits for the
+// end of the round.
 func (executor *Executor) IsPauseApproved() bool {
 	return slices.ContainsFunc(executor.state.Open, func(proposal Proposal) bool {
 		change := &proposal.Change
-		return (change.Kind == PauseTraining || change.Kind == EndStudy) && change.Study == executor.studies.OpenStudy &&
-			proposal.Outcome == "" && executor.isApproved(proposal)
+		return (change.Kind == PauseTraining || change.Kind == EndStudy) &&
+			change.Study == executor.studies.OpenStudy && proposal.Outcome == "" && executor.isApproved(proposal)
 	})
 }

@@ -44,7 +44,8 @@ func (executor *Executor) applyLeadChange(
 	study := *members.GetStudy(change.Study)
 	switch {
 	case hospital != study.Terms.Lead:
-		err = fmt.Errorf("the lead of study %q is %q, expected hospital %q", study.GetName(), study.Terms.Lead, hospital)
+		err = fmt.Errorf("the lead of study %q is %q, expected hospital %q",
+			study.GetName(), study.Terms.Lead, hospital)
 	case !view.HasJoined(hospital) || view.Hospitals[membership.FindHospital(view.Hospitals, hospital)].IsSuspended:
 		err = fmt.Errorf("the lead %q is suspended, or has not joined the current terms of study %q",
 			hospital, study.GetName())
@@ -95,7 +96,8 @@ func (executor *Executor) createLeadQuery(
 	case plan.Lead != terms.Lead || plan.CollusionLimit < terms.CollusionLimit:
 		err = fmt.Errorf("the query has lead %q and collusion_limit=%d, expected %q and at least %d",
 			plan.Lead, plan.CollusionLimit, terms.Lead, terms.CollusionLimit)
-	case plan.TrainerSizeBytes != 0 && (plan.Trainer != terms.Trainer || plan.TrainerSizeBytes != terms.TrainerSizeBytes):
+	case plan.TrainerSizeBytes != 0 &&
+		(plan.Trainer != terms.Trainer || plan.TrainerSizeBytes != terms.TrainerSizeBytes):
 		err = fmt.Errorf("the query has trainer %v, expected none or that of study %q", plan.Trainer, terms.Name)
 	case query.EvaluatedModel != wire.Digest{} && query.EvaluatedStudy != terms.Study:
 		err = fmt.Errorf("the query evaluates study %d, expected %d", query.EvaluatedStudy, terms.Study)

@@ -53,7 +53,8 @@ func (state *State) IsRollbackTarget(target ModelReference) bool {
 }
 
 func (executor *Executor) checkRollback(change *Change) error {
-	if change.Kind != RollBack || slices.Contains(executor.studies.ListModels(change.Study), change.GetModelReference()) {
+	if change.Kind != RollBack ||
+		slices.Contains(executor.studies.ListModels(change.Study), change.GetModelReference()) {
 		return nil
 	}
 	return fmt.Errorf("round %d has no retained model %v with manifest %v; 'fedledger model list' shows the retained "+

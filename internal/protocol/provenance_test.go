@@ -9,7 +9,9 @@ import (
 // FuzzProvenance requires that a decoded provenance is valid in a log entry, and has only one encoding.
 func FuzzProvenance(f *testing.F) {
 	digest := strings.Repeat("d", 32)
-	for _, seed := range []string{"", digest, digest + "2026-Q4", digest + "\n", digest + "\xff", strings.Repeat(digest, 4)} {
+	for _, seed := range []string{
+		"", digest, digest + "2026-Q4", digest + "\n", digest + "\xff", strings.Repeat(digest, 4),
+	} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

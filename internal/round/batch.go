@@ -138,9 +138,10 @@ func (context *Context) FindInvalidCountersignatures(roster *Roster, manifest *p
 		binding := manifest.ComputeBinding(context.Domain, challenge, index)
 		digest := protocol.ComputeContributionDigest(context.Domain, sampleCount, member.UpdateDigest, binding)
 		digest = protocol.AddClippingFlag(context.Domain, digest, manifest.ClippedMembers.IsSet(index))
+		digest = protocol.AddProvenance(context.Domain, digest, context.Study.GetID(), manifest.GetProvenance(index))
 		claims[index] = identity.Claim{
 			Key:       context.Membership.Workstations[member.Workstation].Key,
-			Digest:    protocol.AddProvenance(context.Domain, digest, context.Study.GetID(), manifest.GetProvenance(index)),
+			Digest:    digest,
 			Signature: countersignature.Signature,
 		}
 	}

@@ -35,7 +35,8 @@ type TaskReference struct {
 func (snapshot *Snapshot) ListTasks() (tasks []TaskReference) {
 	for _, view := range snapshot.ListStudies() {
 		if task := &view.Task; task.EntryIndex != 0 && !view.Membership.IsEnded {
-			tasks = append(tasks, TaskReference{Study: view.Membership.GetID(), EntryIndex: task.EntryIndex, Due: task.Due})
+			tasks = append(tasks,
+				TaskReference{Study: view.Membership.GetID(), EntryIndex: task.EntryIndex, Due: task.Due})
 		}
 	}
 	return tasks

@@ -133,14 +133,16 @@ func newLeadQuery(name string, isDifferential bool) governance.Change {
 func TestLeadCreatesOnlyQueriesWithinItsTerms(t *testing.T) {
 	type change = governance.Change
 	for expected, edit := range map[string]func(*studyLedger, *change){
-		"":                           func(*studyLedger, *change) {},
-		"creates only queries":       func(_ *studyLedger, query *change) { query.Plan.Query = nil },
-		`has lead "h1"`:              func(_ *studyLedger, query *change) { query.Plan.Lead = "h1" },
-		`"h2" has not joined`:        func(_ *studyLedger, query *change) { query.Plan.Participants[1] = "h2" },
-		`"h1" has not joined`:        func(ledger *studyLedger, _ *change) { ledger.leaveStudy(1, 1) },
-		"file of zeros":              func(ledger *studyLedger, query *change) { query.Model = ledger.Snapshot.Model },
-		`sets "submit_timeout"`:      func(_ *studyLedger, query *change) { query.Settings["submit_timeout"] = "100h" },
-		"do not delegate":            func(_ *studyLedger, query *change) { query.Configuration = values{"site": "h1"} },
+		"":                      func(*studyLedger, *change) {},
+		"creates only queries":  func(_ *studyLedger, query *change) { query.Plan.Query = nil },
+		`has lead "h1"`:         func(_ *studyLedger, query *change) { query.Plan.Lead = "h1" },
+		`"h2" has not joined`:   func(_ *studyLedger, query *change) { query.Plan.Participants[1] = "h2" },
+		`"h1" has not joined`:   func(ledger *studyLedger, _ *change) { ledger.leaveStudy(1, 1) },
+		"file of zeros":         func(ledger *studyLedger, query *change) { query.Model = ledger.Snapshot.Model },
+		`sets "submit_timeout"`: func(_ *studyLedger, query *change) { query.Settings["submit_timeout"] = "100h" },
+		"do not delegate": func(_ *studyLedger, query *change) {
+			query.Configuration = values{"site": "h1"}
+		},
 		"exact query needs a quorum": func(_ *studyLedger, query *change) { *query = newLeadQuery("ages", false) },
 		"evaluates study 0": func(ledger *studyLedger, query *change) {
 			query.Plan.Query.EvaluatedModel = ledger.Snapshot.Model

@@ -9,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-// A study's backoff is check_in_timeout after its first aborted round, and grows by backoffFactor with each further one.
+// A study's backoff is check_in_timeout after its first aborted round, and each further one multiplies it.
 const (
 	backoffFactor = 4
 	maxBackoff    = membership.Duration(time.Hour)

@@ -163,7 +163,10 @@ func TestTaskIsImmutableUntilItIsUsedUpOrWithdrawn(t *testing.T) {
 		"rollback": {func(ledger *studyLedger) {
 			ledger.applyLeadChange(governance.NewLeadRollback(1, ledger.Models[0].GetReference()))
 		}, false},
-		"abort after masking": {func(ledger *studyLedger) { ledger.sealFullRoster(); ledger.closeUploads("h1") }, false},
+		"abort after masking": {func(ledger *studyLedger) {
+			ledger.sealFullRoster()
+			ledger.closeUploads("h1")
+		}, false},
 		"idle notices after the roster": {func(ledger *studyLedger) {
 			ledger.sealFullRoster()
 			ledger.sendNotices(protocol.PayloadIdleNotice)
@@ -216,14 +219,16 @@ func drawStudyChange(t *rapid.T, ledger *studyLedger, id membership.StudyID) gov
 	hospitals := rapid.Permutation([]int{0, 1, 2, 3, 4}).Draw(t, "hospitals")[:rapid.IntRange(3, 4).Draw(t, "count")]
 	name := fmt.Sprint("study-", ledger.nonceCount)
 	settings := rapid.SampledFrom([]values{
-		newExactSettings(), newTimedSettings("1m"), newDifferentialSettings(2), {"privacy": "cohort", "norm_limit": "1"},
+		newExactSettings(), newTimedSettings("1m"), newDifferentialSettings(2),
+		{"privacy": "cohort", "norm_limit": "1"},
 		{"round_rho": "0"}, {"min_survivor_fraction": "0"}, {"server_optimizer": "fedadam"}, {"retained_rounds": "2"},
 	}).Draw(t, "settings")
 	target := rapid.SampledFrom(ledger.Snapshot.ListStudyModels(id)).Draw(t, "model").GetReference()
+	revised := newStudyChange(ledger.getStudy(id).Membership.GetName(), hospitals, nil)
 	change := rapid.SampledFrom([]governance.Change{
 		newStudyChange(name, hospitals, settings), newQueryChange(name, hospitals, len(hospitals) == 3),
 		{Kind: governance.SetSettings, Settings: settings}, {Kind: governance.PinModel, Model: target.Model},
-		{Kind: governance.SetTerms, Plan: newStudyChange(ledger.getStudy(id).Membership.GetName(), hospitals, nil).Plan},
+		{Kind: governance.SetTerms, Plan: revised.Plan},
 		{Kind: governance.SetConfiguration, Settings: values{"schedule": "step"}},
 		{Kind: governance.PauseTraining}, {Kind: governance.ResumeTraining}, {Kind: governance.EndStudy},
 		{Kind: governance.DeleteStudy}, governance.NewLeadRollback(id, target),

@@ -344,7 +344,8 @@ func (ledger *studyLedger) startStudy(change governance.Change) membership.Study
 
 // checkIn admits each eligible workstation whose result of getSampleCount is not 0.
 func (ledger *studyLedger) checkIn(getSampleCount func(workstation *membership.Workstation) uint32) {
-	acknowledgements := repeatValue(protocol.Acknowledgement{Accepted: protocol.Bitmap{1}}, ledger.Committee.GetQuorum())
+	acceptance := protocol.Acknowledgement{Accepted: protocol.Bitmap{1}}
+	acknowledgements := repeatValue(acceptance, ledger.Committee.GetQuorum())
 	for id := range uint32(len(ledger.Membership.Workstations)) {
 		hospital := ledger.Directory.GetEligibleHospital(id)
 		if hospital < 0 {

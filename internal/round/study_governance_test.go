@@ -185,10 +185,12 @@ func TestChangedTermsNeedConsentAgain(t *testing.T) {
 		change       governance.Change
 		keepsConsent bool
 	}{
-		"participant": {change: setTerms(func(plan *membership.Plan) { plan.Participants = listHospitals(0, 1, 7, 8) })},
-		"lead":        {change: setTerms(func(plan *membership.Plan) { plan.Lead = "h1" })},
-		"rounds":      {change: setTerms(func(plan *membership.Plan) { plan.RoundLimit = 9 })},
-		"range":       {change: setTerms(func(plan *membership.Plan) { plan.Delegations[0].Max = "1" })},
+		"participant": {change: setTerms(func(plan *membership.Plan) {
+			plan.Participants = listHospitals(0, 1, 7, 8)
+		})},
+		"lead":   {change: setTerms(func(plan *membership.Plan) { plan.Lead = "h1" })},
+		"rounds": {change: setTerms(func(plan *membership.Plan) { plan.RoundLimit = 9 })},
+		"range":  {change: setTerms(func(plan *membership.Plan) { plan.Delegations[0].Max = "1" })},
 		"trainer": {change: setTerms(func(plan *membership.Plan) {
 			plan.Trainer = wire.Digest{1}
 			plan.TrainerSizeBytes = 1
@@ -400,7 +402,8 @@ func TestProposalHasAReasonOldValuesAndRejections(t *testing.T) {
 	requireEqual(t, "the log's size after a repetition", len(ledger.entries), entryCount)
 	requireEqual(t, "the rejection's reason", findLast[auditlog.Rejection](ledger, "rejection").Rationale, "Too slow")
 	proposal := governance.FindProposal(ledger.Governance.GetOverview("h1", 1, 0).Proposals, id)
-	requireEqual(t, "the overview", fmt.Sprint(proposal.Rejecters, proposal.CurrentValues), "[h1] map[epochs:1 warmup:]")
+	requireEqual(t, "the overview", fmt.Sprint(proposal.Rejecters, proposal.CurrentValues),
+		"[h1] map[epochs:1 warmup:]")
 
 	ledger.approveProposal(id)
 	ledger.endForChange()

@@ -66,7 +66,9 @@ func TestOutsideValidatorsCannotCutOffTwoWorkstationsForAParticipant(t *testing.
 	roster := ledger.Roster
 	isHonest := func(position int) bool { return roster.Members[position].Hospital != 2 }
 	neighbors := roster.Graph.ListNeighbors(0)
-	partner := neighbors[slices.IndexFunc(neighbors, func(other int) bool { return roster.Members[other].Hospital == 1 })]
+	partner := neighbors[slices.IndexFunc(neighbors, func(other int) bool {
+		return roster.Members[other].Hospital == 1
+	})]
 	var dropouts []string
 	for _, position := range slices.Concat(neighbors, roster.Graph.ListNeighbors(partner)) {
 		if isHonest(position) && position != 0 && position != partner {
@@ -85,7 +87,9 @@ func TestWeightsOfAStudyFollowItsCollusionLimit(t *testing.T) {
 		{map[string]uint32{"h0": 10, "h1": 100, "h2": 100, "h3": 100}, 400},
 	} {
 		ledger := newSmallStudy(t, []int{0, 1, 2, 3}, 1, 1, newExactSettings())
-		ledger.checkIn(func(workstation *membership.Workstation) uint32 { return test.sampleCounts[workstation.Hospital] })
+		ledger.checkIn(func(workstation *membership.Workstation) uint32 {
+			return test.sampleCounts[workstation.Hospital]
+		})
 		ledger.sendNotices(protocol.PayloadRosterNotice)
 		requireEqual(t, "the weight cap", ledger.Roster.WeightCap, test.expectedCap)
 	}
