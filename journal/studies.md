@@ -16,7 +16,12 @@ Each round's opening holds the digest of the whole snapshot. `wire.Immutable` ke
 the others cost a copy and SHA-256, once in a round and never in a block. `BenchmarkRoundAmongStudies` has 60 × 40 workstations, and studies of 8
 hospitals with 300 tensors and 16 retained rounds. It times the block that ends a round, with the next opening:
 
-BENCHMARK
+| Active studies | Three alternating runs of 200 rounds, on 8 shared cores at a load of 150 to 210 | Snapshot |
+|---|---|---|
+| 1 | 8.7, 5.4 and 5.2 ms | 173 kB |
+| 32 | 9.1, 8.5 and 9.4 ms | 1,459 kB |
+
+That leaves out the validator's write of the larger snapshot.
 
 A tree of digests would avoid the rest, but catching up and backups would need several objects. An ended study stays in the snapshot, so a
 ledger retains at most 256, and a quorum deletes older ones. A deleted study leaves its name and, for an exact query, its cohort.
@@ -29,11 +34,12 @@ the validators' timers wait. That needs no idle state and no new payload. It has
 - A round that opened early must yield to a change, even with check-ins, or a query would wait for 20 minutes of another study's training.
   Nothing is masked before the roster, so the task stays. Its number is therefore that of the round after its issue, and not always the
   study's previous round plus 1.
-- A round that yields still uses its turn. In a first sketch it kept the turn, which let one hospital's changes keep an absent study in front forever.
+- A round that yields still uses its turn. Keeping the turn would let one hospital's changes keep an absent study in front forever.
 - The doubling of the idle timeout is counted for each study. With one count, the other studies' rounds reset it, and a hospital could end each
   round of a study with slow check-ins after 1 s.
 
-A first draft ended each backoff when any enrollment changed. One hospital could then have made all absent studies due in every cycle. Only a change of the study's own task does.
+A first draft ended each backoff when any enrollment changed. One hospital could then have made all absent studies due in every cycle. Only a change of the study's own task does,
+or the notices of f+1 validators that its workstations wait.
 
 The agreed time lags by the last recovery phase. With one study that cancels, and with several the validator also counts from its own execution of the task.
 
@@ -71,3 +77,8 @@ A study starts once t+2 hospitals have joined. A query has one release, so it wa
 
 The 16 rounds with more noise after an abort were ledger rounds, which 32 studies use up within one cycle. The flag that forces an investigation after a
 failure was cleared by the next published round of any study. Both now belong to the study.
+
+## Limits of messages
+
+A contribution's trainer digest and data version are one CBOR item. The first guess, that the limits had room for that, was wrong: with 148 validators, two mask layers and
+1,024 members, a shard's header exceeded its limits on both bytes and items. Both are raised, and the test of the largest messages now has provenances.
