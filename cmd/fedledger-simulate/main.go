@@ -35,6 +35,7 @@ type options struct {
 	hasSlowLinks         bool
 	hasRelays            bool
 	isPacked             bool
+	hasStudies           bool
 	policyCase           string
 	profilePath          string
 }
@@ -79,6 +80,7 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasSlowLinks, "links", false, "limit the rate of each site's wide-area link")
 	flags.BoolVar(&selected.hasRelays, "relays", false, "make gateways use relays; without effect beside --links")
 	flags.BoolVar(&selected.isPacked, "packed", false, "set update_bits=15, with a model large enough for it")
+	flags.BoolVar(&selected.hasStudies, "studies", false, "add two to four studies or queries, with joins and leaves")
 	flags.StringVar(&selected.policyCase, "policy", "", fmt.Sprint("add one of the cases ", simulation.PolicyCases))
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	cli.RequireDecimalFlags(command)
@@ -134,6 +136,9 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 		schedule.DrawLinkRates()
 	} else if selected.hasRelays {
 		schedule.UseRelays()
+	}
+	if selected.hasStudies {
+		schedule.DrawStudies()
 	}
 	if selected.policyCase != "" {
 		schedule.DrawPolicy(simulation.PolicyCase(selected.policyCase))

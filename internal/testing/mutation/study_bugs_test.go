@@ -15,7 +15,10 @@ var studyBugs = []bug{{
 	name: "terms: a hospital outside the terms joins", file: "governance/consent.go",
 	original:    "case !slices.Contains(view.Terms.Participants, hospital.Name):",
 	replacement: "case false:",
-	detectors:   []string{"round.TestConsentIsBoundToLedgerStudyTermsAndHospital"},
+	detectors: []string{
+		"round.TestConsentIsBoundToLedgerStudyTermsAndHospital",
+		"testing/privacy.TestOutsiderAsTheCoverOfASmallStudy",
+	},
 }, {
 	name: "terms: an earlier consent undoes a departure", file: "governance/consent.go",
 	original:    "consent.Sequence <= previous.Sequence:",
@@ -25,7 +28,10 @@ var studyBugs = []bug{{
 	name: "terms: consent outlasts its terms", file: "membership/consent.go",
 	original:    " && consent.Terms == study.TermsDigest",
 	replacement: "",
-	detectors:   []string{"round.TestChangedTermsNeedConsentAgain"},
+	detectors: []string{
+		"round.TestChangedTermsNeedConsentAgain",
+		"testing/privacy.TestChangedTermsOfASmallStudy",
+	},
 }, {
 	name: "terms: consent outlasts its key", file: "membership/consent.go",
 	original:    " && consent.Key == hospital.Key",
@@ -85,7 +91,10 @@ var studyBugs = []bug{{
 	name: "terms: a round needs only t+1 hospitals", file: "membership/studies.go",
 	original:    "CollusionLimit + 1",
 	replacement: "CollusionLimit",
-	detectors:   []string{"round.TestRoundOfAStudyNeedsTwoHospitalsBeyondItsCollusionLimit"},
+	detectors: []string{
+		"round.TestRoundOfAStudyNeedsTwoHospitalsBeyondItsCollusionLimit",
+		"testing/privacy.TestChosenDropoutsInASmallStudy",
+	},
 }, {
 	name: "terms: the graph may be separable", file: "round/abort_rule.go",
 	original:    "if !roster.HasInternalEdges {",
@@ -135,7 +144,10 @@ var studyBugs = []bug{{
 	name: "terms: exact queries overlap", file: "governance/query.go",
 	original:    "if hasWorkstation[name] {",
 	replacement: "if false {",
-	detectors:   []string{"round.TestCohortsOfExactQueriesAreIdenticalOrDisjoint"},
+	detectors: []string{
+		"round.TestCohortsOfExactQueriesAreIdenticalOrDisjoint",
+		"testing/privacy.TestLeadSubtractsTwoQueries",
+	},
 }, {
 	name: "terms: an ended query frees its cohort", file: "governance/query.go",
 	original:    "other.HasReleased || ",

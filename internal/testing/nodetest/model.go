@@ -11,7 +11,7 @@ func (cluster *Cluster) ReplaceModel(file []byte) {
 	manifest, err := model.InferManifest(file, model.InferOptions{})
 	cluster.RequireNoError(err)
 	idleRound := cluster.listRunning()[0].Node.GetStatus().Round
-	cluster.approveUpload(governance.NewModelChange(manifest, file), file)
+	cluster.ApproveUpload(governance.NewModelChange(manifest, file), file)
 	cluster.WaitForAll("the next round", func(validator *Validator) bool {
 		status := validator.Node.GetStatus()
 		return status.Round > idleRound && status.CheckpointSize == status.LogSize

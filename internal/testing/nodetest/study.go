@@ -61,8 +61,8 @@ func (validator *Validator) UploadProposal(change governance.Change, body []byte
 	return response
 }
 
-// approveUpload has the first quorum of running validators propose change with body, and approve it.
-func (cluster *Cluster) approveUpload(change governance.Change, body []byte) {
+// ApproveUpload has the first quorum of running validators propose change with body, and approve it.
+func (cluster *Cluster) ApproveUpload(change governance.Change, body []byte) {
 	running := cluster.listRunning()
 	response := running[0].UploadProposal(change, body)
 	if response.Refusal != nil || response.Outcome.Refusal != "" {
@@ -81,7 +81,7 @@ func (cluster *Cluster) GetSnapshot() *round.Snapshot {
 
 // CreateStudy has a quorum approve the study of options, and waits until it exists. Nobody has joined it.
 func (cluster *Cluster) CreateStudy(options StudyOptions) (id membership.StudyID) {
-	cluster.approveUpload(NewStudyChange(options))
+	cluster.ApproveUpload(NewStudyChange(options))
 	cluster.WaitUntil("the study", func() (isFound bool) {
 		id, isFound = cluster.GetSnapshot().Membership.FindStudy(options.Name)
 		return isFound

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -18,14 +18,6 @@ const (
 	// custodyDirectory holds the blobs of package custody, whose names start with their round and a dash.
 	custodyDirectory = "custody-v1"
 )
-
-// LogCopy is the input of an offline audit.
-type LogCopy struct {
-	Genesis     *membership.Genesis
-	Entries     [][]byte
-	Checkpoint  string
-	EpochProofs []auditlog.Proof
-}
 
 // auditValidators waits until all rounds and faults have ended. It ends the run once every honest validator has
 // served the whole log, its checkpoint and the retained artifacts, and has deleted the shares of ended rounds, and
@@ -63,7 +55,7 @@ func (world *world) auditValidators(auditor *actor) {
 func (actor *actor) auditMember(target *validator) bool {
 	opened := actor.connect(&client{key: target.key, home: target, trust: actor.newTrust()}, target, pinnedTimeout)
 	defer opened.close()
-	digest := actor.history.getCurrentRound().opening.ModelDigest
+	digest := actor.history.studies[0].model
 	response := opened.call(protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}, nil)
 	if response.Refusal != nil {
 		return false
@@ -109,7 +101,16 @@ func (actor *actor) auditValidator(target *validator) bool {
 	actor.result.Log = LogCopy{
 		actor.genesis, actor.history.entries[:head.Size], response.Checkpoint, opened.client.trust.ListEpochProofs(),
 	}
-	retained := actor.history.listRetainedArtifacts()
+	for _, study := range actor.history.studies[1:] {
+		// The operator may not have joined, so it cannot ask.
+		for _, digest := range study.listRetainedArtifacts() {
+			if !bytes.Equal(artifact.Load(target.disk, digest), actor.history.artifacts[digest]) {
+				actor.printTrace("validator %d lacks the artifact %v of %s", target.index, digest, study.Name)
+				return false
+			}
+		}
+	}
+	retained := actor.history.studies[0].listRetainedArtifacts()
 	for _, digest := range retained {
 		response := opened.call(protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}, nil)
 		if response.Refusal != nil {
@@ -129,16 +130,16 @@ func (actor *actor) auditValidator(target *validator) bool {
 	return true
 }
 
-func (history *history) listRetainedArtifacts() []wire.Digest {
-	digests, publishedCount := []wire.Digest{history.getCurrentRound().opening.ModelDigest}, 0
-	for _, round := range slices.Backward(history.rounds) {
+func (study *studyHistory) listRetainedArtifacts() []wire.Digest {
+	digests, publishedCount := []wire.Digest{study.model}, 0
+	for _, round := range slices.Backward(study.rounds) {
 		if result := round.result; result != nil && result.Outcome == auditlog.OutcomePublished &&
-			publishedCount < history.world.schedule.Settings.RetainedRounds {
+			publishedCount < study.settings.RetainedRounds && !study.isEnded {
 			digests, publishedCount = append(digests, result.AggregateDigest, result.ModelDigest), publishedCount+1
 		}
 	}
-	if history.optimizerState != (wire.Digest{}) {
-		digests = append(digests, history.optimizerState)
+	if study.optimizerState != (wire.Digest{}) && !study.isEnded {
+		digests = append(digests, study.optimizerState)
 	}
 	return digests
 }

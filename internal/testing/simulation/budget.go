@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -68,9 +69,9 @@ type budgetAccount struct {
 	accountant *submission.Accountant
 	// savedState is what the accountant has synced.
 	savedState []byte
-	// minSpentRho is the cost of the updates that were masked since the last loss of savedState.
-	minSpentRho differential.Decimal
-	// refusedAtRho is the spent budget at the last refusal.
+	// minSpentRhos holds, by study, the cost of the updates that were masked since the last loss of savedState.
+	minSpentRhos map[*studyHistory]differential.Decimal
+	// refusedAtRho is the spent budget of study 0 at the last refusal.
 	refusedAtRho differential.Decimal
 }
 
@@ -79,14 +80,17 @@ func (current *participation) checkOwnBudget(world *world, opening *submission.O
 	if !opening.Settings.IsDifferential() {
 		return true
 	}
-	account := &current.account
-	if world.schedule.Policy != "" && world.random.IntN(3) == 0 {
+	account := current.account
+	if (world.schedule.Policy != "" || len(world.schedule.Studies) > 0) && world.random.IntN(3) == 0 {
 		account.accountant = nil
 		world.count("budget: agent restarts")
 		if world.random.IntN(4) == 0 {
 			*account = budgetAccount{}
 			world.count("budget: agent disks lost")
 		}
+	}
+	if account.minSpentRhos == nil {
+		account.minSpentRhos = map[*studyHistory]differential.Decimal{}
 	}
 	if account.accountant == nil {
 		save := func(state []byte) error {
@@ -99,7 +103,7 @@ func (current *participation) checkOwnBudget(world *world, opening *submission.O
 	}
 	budget, _ := account.accountant.GetBudget(opening)
 	spentRho := budget.SpentRho
-	expected := max(account.minSpentRho, world.history.rounds[current.round-1].opening.Budget.SpentRho)
+	expected := max(account.minSpentRhos[current.study], world.history.rounds[current.round-1].opening.Budget.SpentRho)
 	if spentRho < expected {
 		world.fail("%s has spent_rho=%v in round %d, expected at least %v",
 			current.name, spentRho, current.round, expected)
@@ -110,34 +114,44 @@ func (current *participation) checkOwnBudget(world *world, opening *submission.O
 			current.name, isAllowed, spentRho, opening.Settings.MaxRho)
 	}
 	if !isAllowed {
-		account.refusedAtRho = spentRho
-		delete(current.liveSince, current.round)
+		if current.study.id == 0 {
+			account.refusedAtRho = spentRho
+		}
+		current.withdrawPromise()
 		world.count("budget: rounds refused by an agent's accountant")
 	}
 	return isAllowed
 }
 
-// chargeUpdate follows the masking, as in the public client.
-func (current *participation) chargeUpdate(round *roundHistory, weight model.Weight) {
+// chargeUpdate follows the masking, as in the public client. The total must then cover the workstation's releases in
+// all studies, whatever it has lost.
+func (current *participation) chargeUpdate(world *world, round *roundHistory, weight model.Weight) {
 	if round.opening.Budget == nil {
 		return
 	}
-	requireNoError(current.account.accountant.ChargeRound(current.opening), "charge a round")
-	current.account.minSpentRho = max(current.account.minSpentRho, round.opening.Budget.SpentRho) + roundRho
+	account := current.account
+	account.accountant.AdoptTotal(current.opening, current.participation.GetSpentRho())
+	requireNoError(account.accountant.ChargeRound(current.opening), "charge a round")
+	account.minSpentRhos[round.study] = max(account.minSpentRhos[round.study], round.opening.Budget.SpentRho) + roundRho
 	round.noiseVariances[current.workstation] = weight.NoiseVariance
-}
-
-// checkBudget requires that budget has charged each round so far in which any validator has released a share.
-func (history *history) checkBudget(round *roundHistory, budget *differential.Budget) {
-	if !history.world.schedule.Settings.IsDifferential() {
-		return
-	}
-	var expected differential.Decimal
-	for _, earlier := range history.rounds {
-		if earlier.hasReleasedShares {
+	expected := roundRho
+	for _, earlier := range world.history.rounds[:current.round-1] {
+		isCredited := earlier.credits[earlier.study.workstations[current.id]]
+		if earlier.opening.Budget != nil && earlier.hasReleasedShares && isCredited {
 			expected += roundRho
 		}
 	}
+	if _, totalRho := account.accountant.GetBudget(current.opening); totalRho < expected {
+		world.fail("%s has spent %v in all studies, expected at least %v", current.name, totalRho, expected)
+	}
+}
+
+// checkBudget requires that budget has charged each round of its study in which any validator has released a share.
+func (history *history) checkBudget(round *roundHistory, budget *differential.Budget) {
+	if !round.study.settings.IsDifferential() {
+		return
+	}
+	expected := roundRho * differential.Decimal(round.study.countReleases())
 	if budget == nil || budget.SpentRho != expected || budget.SpentRho > budget.MaxRho {
 		history.world.fail("round %d has the budget %+v, expected spent_rho=%v within max_rho",
 			round.opening.Round, budget, expected)
@@ -159,8 +173,9 @@ func (history *history) checkNoise(round *roundHistory) {
 		variancesByHospital[workstation.home.name] += round.noiseVariances[workstation]
 	}
 	variances := slices.Sorted(maps.Values(variancesByHospital))
+	collusionLimit := cmp.Or(round.study.CollusionLimit, identity.GetFaultLimit(round.hospitalCount))
 	var variance float64
-	for _, share := range variances[:max(0, len(variances)-identity.GetFaultLimit(round.hospitalCount))] {
+	for _, share := range variances[:max(0, len(variances)-collusionLimit)] {
 		variance += math.Ldexp(float64(share), -differential.VarianceBits)
 	}
 	sensitivity := math.Ldexp(float64(round.encoding.ClipScale), -differential.ScaleBits)

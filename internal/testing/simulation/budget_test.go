@@ -14,7 +14,7 @@ func TestNoFaultRefundsThePrivacyBudget(t *testing.T) {
 	t.Parallel()
 	for seed := range *budgetSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			schedule := simulation.GenerateStudySchedule(seed, 4)
+			schedule := simulation.GenerateMetricSchedule(seed, 4)
 			schedule.SpendBudget()
 			if counts := runSchedule(t, schedule).Counts; counts["budgets checked"] == 0 {
 				t.Errorf("the counts are %v, expected a checked budget", counts)
@@ -34,7 +34,7 @@ func TestSkipAndRollbackRefundNoPrivacyBudget(t *testing.T) {
 	if result.Counts["rounds skipped"] == 0 || result.Counts["model rollbacks"] == 0 {
 		t.Errorf("the counts are %v, expected a skipped round and a rollback", result.Counts)
 	}
-	if _, err := computeStatement(t, result.Log); err != nil {
+	if _, err := result.Log.ComputeStatement(); err != nil {
 		t.Error(err)
 	}
 }

@@ -41,14 +41,14 @@ func (schedule *Schedule) drawCohort(random *rand.Rand) {
 
 // changeSampleCount tries to move the weights of a cohort.
 func (current *participation) changeSampleCount(world *world) {
-	if world.schedule.Policy == CaseCohort && len(current.home.hospital.Behaviors) == 0 {
+	if current.study.settings.Privacy == membership.PrivacyCohort && len(current.home.hospital.Behaviors) == 0 {
 		current.sampleCount = 1 + world.random.Uint32N(scenario.SampleCount)
 	}
 }
 
 // checkCohort requires, before a release, the whole cohort with the weights of its first release.
 func (history *history) checkCohort(round *roundHistory) {
-	expected := membership.ParseCohort(history.world.schedule.Settings.Cohort)
+	expected := round.study.listCohort()
 	if len(expected) == 0 {
 		return
 	}
@@ -56,13 +56,13 @@ func (history *history) checkCohort(round *roundHistory) {
 	for workstation := range round.credits {
 		weights[workstation.name] = round.getWeight(workstation)
 	}
-	if history.cohortWeights == nil {
-		history.cohortWeights = weights
+	if round.study.cohortWeights == nil {
+		round.study.cohortWeights = weights
 	} else if !round.hasReleasedShares {
 		history.world.count("cohort: later releases")
 	}
-	if !slices.Equal(slices.Sorted(maps.Keys(weights)), expected) || !maps.Equal(weights, history.cohortWeights) {
+	if !slices.Equal(slices.Sorted(maps.Keys(weights)), expected) || !maps.Equal(weights, round.study.cohortWeights) {
 		history.world.fail("round %d releases a sum with the weights %v, expected %q with the weights %v",
-			round.opening.Round, weights, expected, history.cohortWeights)
+			round.opening.Round, weights, expected, round.study.cohortWeights)
 	}
 }

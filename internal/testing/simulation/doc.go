@@ -23,6 +23,10 @@
 // With DrawPolicy, budgets run out and votes raise them, hospitals accept late or refuse, agents restart or lose their
 // accountant's file, a cohort changes its sample counts, or real updates outgrow the adaptive limits.
 //
+// With DrawStudies, a quorum creates studies and queries, and changes or ends some. Hospitals join with some of their
+// workstations, and leave during rounds. A faulty lead changes its study incessantly and tries to exceed its terms.
+// Workstations and light gateways ask for the data of studies that they have not joined.
+//
 // A timed fault starts a random delay after a phase or an epoch begins. Faulty validators never become honest.
 // Workstations run the product's failover, in most schedules with shorter timeouts so that gateways race.
 //
@@ -44,6 +48,11 @@
 //   - A round is released: Each credited hospital has accepted the policy. A cohort is complete and has its first
 //     weights. The noise outside any f hospitals gives round_rho, and the ledger has charged each release.
 //   - An agent checks in: Its accountant has charged each of its uploads, and all that the ledger has.
+//   - A round of a study opens: It continues that study's model, task and budget. No other study has had two rounds
+//     while this one was due, and the round waits no longer than until any study is due. A study has a task exactly
+//     while enough hospitals have joined and nothing stops it, and a task has at most one roster.
+//   - A study is credited or read: The hospital has joined the current terms with that workstation.
+//   - A lead's change is applied: It is within the terms. Exact queries have identical or disjoint cohorts.
 //   - A workstation gets a receipt: It verifies, is in the log, and equals that of any retry.
 //   - Each second: The stores and the event rate are bounded. While no timed fault is active, no phase lasts over 60
 //     s.
@@ -52,5 +61,5 @@
 //     close bound, and each ordered step within its term.
 //   - A round ends that had such a quorum throughout: Each live workstation of each hospital in it is credited.
 //   - The end: Every honest validator serves the same checkpoint, the whole log and the retained artifacts, and has
-//     deleted the shares and shards of ended rounds.
+//     deleted the shares and shards of ended rounds. In a sweep, package audit accepts the log.
 package simulation

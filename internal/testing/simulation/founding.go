@@ -63,6 +63,9 @@ func (world *world) foundConsortium() {
 	}
 	requireNoError(world.genesis.Validate(), "validate the genesis file")
 	world.history = newHistory(world)
+	for _, description := range schedule.Studies {
+		world.addStudy(description)
+	}
 	permanent := slices.DeleteFunc(slices.Clone(world.workstations), func(workstation *workstation) bool {
 		return !schedule.isPermanent(workstation.home.index) || workstation.home.isMember() ||
 			!members.NewCohortFilter()(workstation.name) ||
@@ -105,6 +108,7 @@ func (world *world) addWorkstation(home *validator) membership.Workstation {
 		name:         fmt.Sprintf("workstation-%d", id),
 		secretRandom: rand.New(rand.NewPCG(world.random.Uint64(), 0)),
 		sampleCount:  scenario.SampleCount,
+		account:      &budgetAccount{},
 	}
 	// Package byzantine signs for its workstations with scenario.SampleCount.
 	if len(home.hospital.Behaviors) == 0 {

@@ -20,6 +20,8 @@ const (
 	maxExtraRoundCount = 100
 )
 
+var validatorKinds = []governance.Kind{governance.AddHospital, governance.RemoveHospital, governance.ReplaceKey}
+
 // Change is a change of the validators. The operators propose and approve it once the previous one is applied.
 type Change struct {
 	// Kind is governance.AddHospital, governance.RemoveHospital or governance.ReplaceKey.
@@ -45,7 +47,7 @@ func (schedule *Schedule) drawChanges(random *rand.Rand, changeCount int) (minSi
 	size := len(schedule.Hospitals)
 	minSize = size
 	for _, leaving := range random.Perm(size)[:changeCount] {
-		kind := drawElement(random, governance.AddHospital, governance.RemoveHospital, governance.ReplaceKey)
+		kind := drawElement(random, validatorKinds...)
 		switch {
 		case kind == governance.RemoveHospital && size > membership.MinValidators:
 			size--
@@ -78,10 +80,11 @@ func (schedule *Schedule) isPermanent(hospitalIndex int) bool {
 
 // getLastRound returns the last round in which workstations take part. It follows the last change.
 func (history *history) getLastRound() uint64 {
-	if len(history.committees) <= len(history.world.schedule.Changes) {
+	if len(history.committees) <= len(history.world.schedule.Changes) ||
+		len(history.world.schedule.Studies) > 0 && history.lastStudyRound == 0 {
 		return math.MaxUint64
 	}
-	return max(history.world.schedule.RoundCount, history.epochStartRound)
+	return max(history.world.schedule.RoundCount, history.epochStartRound, history.lastStudyRound)
 }
 
 func (history *history) getCommittee(epoch uint64) *identity.Committee {
@@ -151,6 +154,9 @@ func (validator *validator) selectAction(overview *governance.Overview, isPropos
 		return nil
 	}
 	for _, proposal := range overview.Proposals {
+		if !slices.Contains(validatorKinds, proposal.Change.Kind) {
+			continue
+		}
 		if proposal.Outcome == "" && !slices.Contains(proposal.Approvers, validator.name) {
 			return proposal.NewApproval()
 		}

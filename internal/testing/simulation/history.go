@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -33,15 +32,18 @@ type history struct {
 	batchShards map[wire.Digest][][]uint32
 	// artifacts holds the expected content of each model and aggregate.
 	artifacts map[wire.Digest][]byte
-	// optimizerState is the digest of the latest one in artifacts, or zero.
-	optimizerState wire.Digest
+	// artifactStudies holds the studies whose readers may get each of artifacts.
+	artifactStudies map[wire.Digest][]*studyHistory
+	// studies is indexed by ID. plannedStudies starts with those of the schedule, and includes any that was refused.
+	studies, plannedStudies []*studyHistory
+	// lastStudyRound is the first round at whose opening no study was waiting, or 0.
+	lastStudyRound uint64
+	signedConsents []identity.Signature
 	// acceptedPolicies holds the logged acceptances by hospital, and signedAcceptances all that operators have made.
 	acceptedPolicies  map[string]membership.Policy
 	signedAcceptances []membership.Acceptance
 	// proposedKinds is indexed by proposal ID.
 	proposedKinds map[uint64]governance.Kind
-	// cohortWeights holds the weights of the first release by workstation name.
-	cohortWeights map[string]uint32
 }
 
 // proposalEntry is the part of an auditlog.Proposal that the history reads.
@@ -57,12 +59,25 @@ type plainUpdate struct {
 	masked      []uint32
 	weight      uint64
 	sampleCount uint32
+	// sums is nil except in an exact query.
+	sums []int64
 }
 
 type roundHistory struct {
 	opening  *auditlog.RoundOpen
 	openedAt time.Duration
 	roundTimes
+	study *studyHistory
+	// joined holds the result of listJoined at the opening, by study ID. leftHospitals have left before the roster.
+	joined        []map[string]bool
+	leftHospitals []string
+	// agreedOpenedAt is the agreed time of the previous result.
+	agreedOpenedAt time.Time
+	// With hasDeadline, check_in_timeout starts at most maxWait after the opening, also without a check-in.
+	hasDeadline bool
+	maxWait     time.Duration
+	// totals adds up plainUpdate.sums.
+	totals []int64
 	// hospitalCount is the number of validators in the round.
 	hospitalCount int
 	roster        *auditlog.Roster
@@ -82,12 +97,23 @@ type roundHistory struct {
 	// poisoning is nil without a malicious member.
 	poisoning  *poisoning
 	hasVerdict bool
-	// restoredModel is the target of a rollback that follows the result, or zero.
-	restoredModel wire.Digest
+	// isRolledBack reports that a quorum's rollback follows the result.
+	isRolledBack bool
 }
 
 func newHistory(world *world) history {
+	founding := newStudyHistory(Study{Name: membership.FoundingStudyName})
+	founding.settings = &world.schedule.Settings
+	founding.manifest = &world.genesis.Membership.Manifest
+	founding.initialModel = world.initialModel
+	founding.model = world.genesis.Model
+	founding.workstations = world.workstations
+	for _, workstation := range world.workstations {
+		workstation.study = founding
+	}
 	return history{
+		studies:          []*studyHistory{founding},
+		artifactStudies:  map[wire.Digest][]*studyHistory{founding.model: {founding}},
 		world:            world,
 		proposedKinds:    map[uint64]governance.Kind{},
 		acceptedPolicies: map[string]membership.Policy{},
@@ -130,6 +156,7 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 	case auditlog.TypeRoster:
 		history.getCurrentRound().roster = parseEntry[auditlog.Roster](entry)
 		history.checkAgreedTime(history.getCurrentRound().roster.Time)
+		history.checkTaskIsUnused(history.getCurrentRound())
 	case auditlog.TypeContribution:
 		history.checkContribution(parseEntry[auditlog.Contribution](entry))
 	case auditlog.TypeRoundResult:
@@ -142,6 +169,14 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 		history.recordDecision(parseEntry[auditlog.Decision](entry))
 	case auditlog.TypeAcceptance:
 		history.recordAcceptance(parseEntry[auditlog.Acceptance](entry))
+	case auditlog.TypeConsent:
+		history.recordConsent(parseEntry[auditlog.Consent](entry))
+	case auditlog.TypeStudy:
+		history.recordStudy(parseEntry[auditlog.Study](entry))
+	case auditlog.TypeLeadChange:
+		history.recordLeadChange(parseEntry[auditlog.LeadChange](entry))
+	case auditlog.TypeTask:
+		history.recordTask(parseEntry[auditlog.Task](entry))
 	case auditlog.TypeVerdict:
 		history.checkVerdict(parseEntry[auditlog.Verdict](entry))
 	case auditlog.TypeInvestigationEnd:
@@ -156,23 +191,27 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 func (history *history) getCurrentRound() *roundHistory { return history.rounds[len(history.rounds)-1] }
 
 func (history *history) openRound(opening *auditlog.RoundOpen) {
-	world, expectedModel := history.world, history.world.genesis.Model
+	world, study := history.world, history.studies[opening.Study]
+	round := &roundHistory{
+		opening: opening, study: study, openedAt: world.Elapsed, hospitalCount: len(history.getCurrentCommittee().Keys),
+		credits: map[*workstation]bool{}, sum: make([]int32, study.getUpdateLength()),
+		weights: map[*workstation]uint32{}, noiseVariances: map[*workstation]uint64{},
+		clippings: map[*workstation]model.Clipping{},
+	}
 	if len(history.rounds) > 0 {
 		if history.getCurrentRound().result == nil {
 			world.fail("round %d opens before the previous one has a result", opening.Round)
 		}
-		expectedModel = cmp.Or(history.getCurrentRound().restoredModel, history.getCurrentRound().result.ModelDigest)
+		round.agreedOpenedAt = history.getCurrentRound().result.Time
 	}
-	if opening.ModelDigest != expectedModel {
-		world.fail("round %d opens with model %v, expected %v", opening.Round, opening.ModelDigest, expectedModel)
+	history.checkStudyOpening(round)
+	history.rounds = append(history.rounds, round)
+	study.rounds = append(study.rounds, round)
+	history.checkBudget(round, opening.Budget)
+	history.checkTurn(round)
+	for _, workstation := range study.workstations {
+		workstation.promiseCredit(round)
 	}
-	history.rounds = append(history.rounds, &roundHistory{
-		opening: opening, openedAt: world.Elapsed, hospitalCount: len(history.getCurrentCommittee().Keys),
-		credits: map[*workstation]bool{}, sum: make([]int32, world.getUpdateLength()),
-		weights: map[*workstation]uint32{}, noiseVariances: map[*workstation]uint64{},
-		clippings: map[*workstation]model.Clipping{},
-	})
-	history.checkBudget(history.getCurrentRound(), opening.Budget)
 }
 
 // checkAgreedTime requires a time that an honest clock has shown during the round.
@@ -189,6 +228,9 @@ func (history *history) checkContribution(contribution *auditlog.Contribution) {
 	case author == nil || update.round != contribution.Round || author.name != contribution.Workstation ||
 		author.home.name != contribution.Hospital || update.sampleCount != contribution.SampleCount:
 		world.fail("no workstation made the contribution %+v", contribution)
+	case !round.isEligible(author) || contribution.Study != round.study.id:
+		world.fail("%s of %s has the credit %+v, expected a joined workstation of %s",
+			author.name, author.study.Name, contribution, round.study.Name)
 	case round.credits[author]:
 		world.fail("%s is credited twice in round %d", author.name, contribution.Round)
 	case round.hasReleasedShares || round.result != nil:
@@ -202,6 +244,12 @@ func (history *history) checkContribution(contribution *auditlog.Contribution) {
 		round.sum[index] += value
 	}
 	round.carryDigits()
+	if round.totals == nil && update.sums != nil {
+		round.totals = make([]int64, len(update.sums))
+	}
+	for index, value := range update.sums {
+		round.totals[index] += value
+	}
 }
 
 // checkResult requires the plaintext sum of the credited updates, or an abort that has exposed no share.
@@ -209,7 +257,7 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 	world, round := history.world, history.getCurrentRound()
 	history.checkAgreedTime(result.Time)
 	world.count("rounds " + result.Outcome)
-	if round.result != nil || result.ContributionCount != len(round.credits) ||
+	if round.result != nil || result.Study != round.study.id || result.ContributionCount != len(round.credits) ||
 		result.SampleCount != round.sampleCount {
 		world.fail("result is %+v, expected the first, with %d contributions and %d samples",
 			result, len(round.credits), round.sampleCount)
@@ -217,6 +265,7 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 	round.result = result
 	history.checkBudget(round, result.Budget)
 	history.checkRepetition(round)
+	history.recordTurn(round)
 	world.checkCloseBound()
 	world.checkCredits(round)
 	if result.Outcome == auditlog.OutcomeFailed {
@@ -236,7 +285,17 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 		world.fail("the aggregate or the model of round %d differs from that of the %d credited plaintexts",
 			result.Round, len(round.credits))
 	}
-	history.artifacts[result.AggregateDigest], history.artifacts[result.ModelDigest] = aggregate, nextModel
+	study := round.study
+	history.addArtifact(study, aggregate)
+	if isApplied {
+		history.checkTotals(round, nextModel)
+		history.addArtifact(study, nextModel)
+		study.model = result.ModelDigest
+		reference := governance.ModelReference{
+			Round: result.Round, Model: study.model, Manifest: wire.HashBytes(wire.Encode(study.manifest)),
+		}
+		study.models = append(study.models, appliedModel{reference, study.optimizerState})
+	}
 }
 
 func (history *history) checkAccusation(equivocation *auditlog.Equivocation) {
@@ -255,7 +314,7 @@ func (history *history) recordWeight(round *roundHistory, update plainUpdate) {
 	if update.weight > uint64(update.sampleCount) {
 		expected = round.roster.WeightFloor
 	}
-	if update.weight != uint64(expected) && history.cohortWeights == nil {
+	if update.weight != uint64(expected) && round.study.cohortWeights == nil {
 		history.world.fail("%s has the weight %d, expected %d", update.workstation.name, update.weight, expected)
 	}
 	round.weights[update.workstation] = uint32(update.weight)
@@ -279,6 +338,14 @@ func (history *history) checkAbortRule(round *roundHistory) {
 		if workstation.home.hospital.isHonest() || workstation.home.isMember() {
 			honestWeights = append(honestWeights, round.getWeight(workstation))
 		}
+	}
+	if study := round.study; study.id != 0 {
+		// Any of its participants may be faulty, so the limit concerns only their number.
+		if expected := study.CollusionLimit + membership.MinSurvivorCount; len(hospitals) < expected {
+			history.world.fail("shares of round %d of %s are released with credits in %d hospitals, expected %d",
+				round.opening.Round, study.Name, len(hospitals), expected)
+		}
+		return
 	}
 	slices.Sort(honestWeights)
 	if count := len(honestWeights); count < 2 ||

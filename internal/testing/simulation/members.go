@@ -15,8 +15,8 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// getMemberIndex returns the element of Fault.Targets that selects the gateway of Schedule.Members[position].
-func getMemberIndex(position int) int { return int(identity.GatewayIndexLimit) + position }
+// GetMemberIndex returns the element of Fault.Targets that selects the gateway of Schedule.Members[position].
+func GetMemberIndex(position int) int { return int(identity.GatewayIndexLimit) + position }
 
 // GenerateMemberSchedule adds members to a schedule with f faulty validators. Any number of the members lie, withhold,
 // flood, restart or lose their disk.
@@ -40,13 +40,13 @@ func GenerateMemberSchedule(seed uint64, validatorCount int) *Schedule {
 			fault := &schedule.Faults[index]
 			losesDisk := fault.Kind == FaultWipe || fault.Kind == FaultRollback
 			if random.IntN(4) == 0 && (!losesDisk || member.MayLoseDisk) {
-				fault.Targets = append(fault.Targets, getMemberIndex(position))
+				fault.Targets = append(fault.Targets, GetMemberIndex(position))
 			}
 		}
 		if random.IntN(4) == 0 {
 			fault := schedule.drawFault(random)
 			fault.Kind = drawElement(random, FaultCrash, FaultCrashLoop, FaultWipe, FaultPause)
-			fault.Targets = []int{getMemberIndex(position)}
+			fault.Targets = []int{GetMemberIndex(position)}
 			schedule.Faults = append(schedule.Faults, fault)
 		}
 	}
@@ -61,7 +61,7 @@ func (world *world) addMembers(founders *membership.Membership) {
 		name := fmt.Sprint("member-", position)
 		addInstance := func() *validator {
 			added := &validator{
-				world: world, index: getMemberIndex(position), hospital: description, name: name, key: key,
+				world: world, index: GetMemberIndex(position), hospital: description, name: name, key: key,
 				disk: memorystore.New(),
 			}
 			world.standbys = append(world.standbys, added)
@@ -85,7 +85,7 @@ func (world *world) addMembers(founders *membership.Membership) {
 	}
 }
 
-func (validator *validator) isMember() bool { return validator.index >= getMemberIndex(0) }
+func (validator *validator) isMember() bool { return validator.index >= GetMemberIndex(0) }
 
 // floodingHost sends each validator twice a member's quota of actions in each round. No two get the same ones.
 type floodingHost struct {

@@ -42,6 +42,7 @@ func (world *world) transmit(from *validator, to identity.PublicKey, message wir
 		world.countFragment(from, message)
 	}
 	for _, receiver := range world.validatorsByKey[to] {
+		world.checkLeak(from, receiver, message)
 		if world.isPartitioned(from, receiver) || receiver.hospital.IsTwin && world.random.IntN(4) == 0 {
 			continue
 		}

@@ -8,19 +8,19 @@ import (
 // computeNextModel checks the norm fields of the result of round, and applies the sum of the credited plaintexts.
 func (history *history) computeNextModel(round *roundHistory) (nextModel []byte, isApplied bool) {
 	world := history.world
-	result := round.result
+	result, study := round.result, round.study
 	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
 	// Random updates report no norm, so the faulty hospitals alone must not move the limit.
-	encoding := world.schedule.Settings.GetEncoding(nil, round.roster.WorkstationCount)
+	encoding := study.settings.GetEncoding(nil, round.roster.WorkstationCount)
 	encoding.IsPacked = round.isPacked()
 	encoding.ScaleLimit = round.roster.ScaleLimit
 	encoding.ClipScale = round.encoding.ClipScale
 	normLimit := encoding.NormLimit
-	if world.schedule.Policy == CaseRepeats {
+	if world.schedule.Policy == CaseRepeats && study.id == 0 {
 		encoding = round.encoding
-		normLimit = world.genesis.Membership.Manifest.GetMaxNormLimit(encoding)
+		normLimit = study.manifest.GetMaxNormLimit(encoding)
 	}
-	manifest := &world.genesis.Membership.Manifest
+	manifest := study.manifest
 	var budget uint64
 	for workstation := range round.credits {
 		weight := credited
@@ -36,16 +36,16 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 		world.fail("result is %+v, expected the norm test %+v and the limit %g", result, test, normLimit)
 	}
 	current := model.TrainingState{
-		Model: history.artifacts[round.opening.ModelDigest], OptimizerState: history.artifacts[history.optimizerState],
+		Model: history.artifacts[round.opening.ModelDigest], OptimizerState: history.artifacts[study.optimizerState],
 	}
-	optimizer := world.schedule.Settings.GetOptimizer()
+	optimizer := study.settings.GetOptimizer()
 	next, isApplied := manifest.ApplyOptimizer(optimizer, current, round.sum, encoding, credited, test)
 	var expectedState wire.Digest
 	if isApplied && next.OptimizerState != nil {
 		world.count("optimizer steps")
 		expectedState = wire.HashBytes(next.OptimizerState)
-		history.optimizerState = expectedState
-		history.artifacts[expectedState] = next.OptimizerState
+		study.optimizerState = expectedState
+		history.addArtifact(study, next.OptimizerState)
 	}
 	if result.OptimizerStateDigest != expectedState {
 		world.fail("result is %+v, expected the optimizer state %v", result, expectedState)

@@ -94,16 +94,20 @@ func (validator *validator) checkStoreSize() {
 		// blocksPerValidator allows for the blocks of one round, and each holds at most two certificates.
 		blocksPerValidator = 40
 		bytesPerEntry      = 1024
+		bytesPerStudy      = 32 << 10
 	)
 	world := validator.world
 	validatorCount := len(world.schedule.Hospitals)
 	bytesPerBlock := 512 + 2*validatorCount*len(identity.Signature{})
 	// Metrics enlarge the aggregate, and the shards of each workstation's batches.
-	metricBytes := 4 * (world.getUpdateLength() - world.schedule.ParameterCount) * (1 + len(world.workstations))
+	metricLength := world.history.studies[0].getUpdateLength() - world.schedule.ParameterCount
+	metricBytes := 4 * metricLength * (1 + len(world.workstations))
 	bytesPerRound := blocksPerValidator*(validatorCount+len(world.schedule.Members))*bytesPerBlock + metricBytes
 	// The blocks' allowance covers a tiny model. A larger one needs its model, aggregate and shards.
 	bytesPerRound += 4 * max(0, world.schedule.ParameterCount-40) * (2 + len(world.workstations))
 	limit := min(len(world.history.rounds), retainedRoundCount)*bytesPerRound + len(world.history.entries)*bytesPerEntry
+	// Each study has its files, its part of the snapshots, and actions that are logged or refused.
+	limit += len(world.history.plannedStudies) * bytesPerStudy
 	// A payload of the coalition may be stored for two blocks, and cause those and an empty one.
 	limit += 2*world.coalition.getLedgerBytes() + 3*world.coalition.payloadCount*bytesPerBlock
 	if sizeBytes := validator.disk.GetSizeBytes() - validator.sumQuotaPayloadBytes(); sizeBytes > limit {

@@ -69,7 +69,7 @@ func (current *participation) overflowDigits(world *world, buffer []int32) {
 // checkPacking follows each result. A round is packed if its settings ask for it and it has one mask layer.
 func (history *history) checkPacking(round *roundHistory) {
 	world := history.world
-	isExpected := world.schedule.Settings.UpdateBits == membership.PackedUpdateBits && round.opening.MaskLayerCount == 1
+	isExpected := round.study.settings.UpdateBits == membership.PackedUpdateBits && round.opening.MaskLayerCount == 1
 	if round.isPacked() != isExpected {
 		world.fail("the opening is %+v, expected isPacked=%t", round.opening, isExpected)
 	}

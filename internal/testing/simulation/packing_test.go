@@ -33,7 +33,7 @@ func TestOverflowingDigitsAreBoundedByTheNormTest(t *testing.T) {
 			t.Errorf("seed %d: the counts are %v, expected overflowing digits and a skipped round", seed, result.Counts)
 		}
 		appliedCount += result.Counts["packed rounds applied"]
-		if _, err := computeStatement(t, result.Log); err != nil {
+		if _, err := result.Log.ComputeStatement(); err != nil {
 			t.Error(err)
 		}
 	}

@@ -1,15 +1,9 @@
 package simulation_test
 
 import (
-	"bytes"
-	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
-	"tavora.example/fedledger/audit"
 	"tavora.example/fedledger/internal/testing/simulation"
-	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // The schedules' own checks require each due verdict, and allow no other.
@@ -25,7 +19,7 @@ func TestMaliciousHospitalsAreConvictedAndAnAuditorAgrees(t *testing.T) {
 		requireCount(t, result, "rounds published", 20)
 		requireCount(t, result, "verdicts guilty", 2)
 		invalidProofCount += result.Counts["garbage with an invalid proof"]
-		statement, err := computeStatement(t, result.Log)
+		statement, err := result.Log.ComputeStatement()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -56,23 +50,4 @@ func TestInvestigationsUnderGeneratedFaultsConvictNobody(t *testing.T) {
 		t.Errorf("%d investigations have %d verdicts, expected some with none",
 			counts["investigations"], counts["verdicts guilty"])
 	}
-}
-
-func computeStatement(t *testing.T, log simulation.LogCopy) (*audit.Statement, error) {
-	directory := t.TempDir()
-	genesisFile, formatErr := log.Genesis.Format()
-	genesis, parseErr := audit.ParseGenesis(genesisFile)
-	lines := append(bytes.Join(log.Entries, []byte{'\n'}), '\n')
-	var epochLines []byte
-	for _, proof := range log.EpochProofs {
-		epochLines = append(append(epochLines, canonical.EncodeJSON(proof)...), '\n')
-	}
-	err := errors.Join(formatErr, parseErr,
-		os.WriteFile(filepath.Join(directory, "epochs.jsonl"), epochLines, 0o600),
-		os.WriteFile(filepath.Join(directory, "entries.jsonl"), lines, 0o600),
-		os.WriteFile(filepath.Join(directory, "checkpoint"), []byte(log.Checkpoint), 0o600))
-	if err != nil {
-		return nil, err
-	}
-	return audit.ComputeStatement(t.Context(), genesis, directory, audit.Period{})
 }

@@ -66,11 +66,11 @@ func (schedule *Schedule) hasPolicyVotes() bool {
 // ignores a refusal, which the validators must then enforce.
 func (current *participation) applyPolicy(actor *actor) bool {
 	opening := current.opening
-	if actor.schedule.Policy == "" && !opening.Settings.IsDifferential() {
+	if actor.schedule.Policy == "" && len(actor.schedule.Studies) == 0 && !opening.Settings.IsDifferential() {
 		return true
 	}
 	source := submission.AcceptanceSource{
-		Hospital: current.home.name, Founding: &actor.genesis.Membership,
+		Hospital: current.home.name, Workstation: current.name, Founding: &actor.genesis.Membership,
 		ConfirmedKey: actor.findCurrentValidator(current.home).key.GetPublicKey(),
 	}
 	isInCohort := opening.GetMembership().NewCohortFilter()(current.name)
@@ -79,7 +79,7 @@ func (current *participation) applyPolicy(actor *actor) bool {
 		return current.checkOwnBudget(actor.world, opening)
 	}
 	actor.count("policy: rounds refused by workstations")
-	delete(current.liveSince, current.round)
+	current.withdrawPromise()
 	if actor.random.IntN(3) == 0 {
 		actor.count("policy: check-ins against a refusal")
 		_, checkIn := current.makeCheckIn()
@@ -104,7 +104,10 @@ func (world *world) findCurrentValidator(home *validator) *validator {
 
 // checkAcceptance requires that the hospital has accepted the policy of the round in which it is credited.
 func (history *history) checkAcceptance(round *roundHistory, hospital string) {
-	policy := history.world.schedule.Settings.GetPolicy()
+	if round.study.id != 0 {
+		return // Joining is the acceptance.
+	}
+	policy := round.study.settings.GetPolicy()
 	accepted, isRecorded := history.acceptedPolicies[hospital]
 	if !isRecorded {
 		accepted = policy
@@ -143,11 +146,15 @@ func (validator *validator) runPolicyOperator(actor *actor) {
 	if actor.schedule.Policy == CaseRefusal && validator.hospital.isCorrect() && isRefusing {
 		operator.refusalRound = 1 + actor.random.Uint64N(actor.schedule.RoundCount/2)
 	}
-	validator.runActions(actor, operator.selectAction)
+	validator.runActions(actor, func(overview *governance.Overview) (*governance.Action, []byte) {
+		return operator.selectAction(overview), nil
+	})
 }
 
 // runActions submits what selectAction returns for the overview of the own gateway, until the last round has ended.
-func (validator *validator) runActions(operator *actor, selectAction func(*governance.Overview) *governance.Action) {
+func (validator *validator) runActions(
+	operator *actor, selectAction func(*governance.Overview) (action *governance.Action, upload []byte),
+) {
 	own := &client{key: validator.key, home: validator, trust: operator.newTrust()}
 	for uint64(len(operator.history.rounds)) <= operator.history.getLastRound() {
 		operator.sleep(drawDuration(operator.random, operatorInterval, 8*operatorInterval))
@@ -156,8 +163,8 @@ func (validator *validator) runActions(operator *actor, selectAction func(*gover
 			continue
 		}
 		if overview := opened.call(protocol.Request{Operation: protocol.GetGovernance}, nil).Overview; overview != nil {
-			if action := selectAction(overview); action != nil {
-				opened.call(protocol.Request{Operation: protocol.SubmitAction, Action: action}, nil)
+			if action, upload := selectAction(overview); action != nil {
+				opened.submitAction(action, upload)
 			}
 		}
 		opened.close()
@@ -200,15 +207,15 @@ func (operator *policyOperator) signAcceptance(
 	return acceptance
 }
 
-// selectVote approves an open proposal of kind. Without one, the proposer proposes change unless that is nil.
+// selectVote approves an open proposal of kinds. Without one, the proposer proposes change unless that is nil.
 func (validator *validator) selectVote(
-	overview *governance.Overview, change *governance.Change, kind governance.Kind,
+	overview *governance.Overview, change *governance.Change, kinds ...governance.Kind,
 ) *governance.Action {
 	if validator.isMember() {
 		return nil
 	}
 	for _, proposal := range overview.Proposals {
-		if proposal.Outcome == "" && proposal.Change.Kind == kind {
+		if proposal.Outcome == "" && slices.Contains(kinds, proposal.Change.Kind) {
 			if !slices.Contains(proposal.Approvers, validator.name) {
 				return proposal.NewApproval()
 			}

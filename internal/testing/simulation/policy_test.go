@@ -18,8 +18,6 @@ func sweepSchedules(t *testing.T, seedCount uint64, adjust func(*simulation.Sche
 	counts := simulation.Sweep(generate, 1, seedCount, []int{4}, 2, func(result simulation.Result) {
 		if result.Err != nil {
 			t.Error(result.Err)
-		} else if _, err := computeStatement(t, result.Log); err != nil {
-			t.Error(err)
 		}
 	})
 	for _, incident := range incidents {

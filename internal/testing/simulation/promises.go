@@ -151,7 +151,7 @@ func (world *world) checkCloseBound() {
 		return
 	}
 	round := world.history.getCurrentRound()
-	settings := &world.schedule.Settings
+	settings := round.study.settings
 	connectedAt := max(world.getQuorumTime(), world.schedule.getStartDelay())
 	limits := world.computeBounds()
 	requireWithin := func(event string, start, limit time.Duration) {
@@ -175,7 +175,10 @@ func (world *world) checkCloseBound() {
 	connectedAt = max(connectedAt, round.investigatedAt-time.Duration(settings.CheckInTimeout))
 	checkInHold, uploadHold := world.computeHolds()
 	if round.roster == nil {
-		checkInTime := time.Duration(settings.CheckInTimeout)
+		checkInTime := time.Duration(settings.CheckInTimeout) + round.maxWait
+		if round.hasDeadline {
+			requireWithin("its opening", round.openedAt, checkInTime+checkInHold+limits.roster)
+		}
 		checkInTime += min(world.measureLastFailure(round.admittedAt+checkInTime), checkInHold)
 		requireWithin("its first check-in", round.admittedAt, checkInTime+limits.roster)
 		requireWithin("the roster notices", world.findQuorumSendTime(protocol.PayloadRosterNotice), limits.step)
@@ -264,13 +267,16 @@ func (world *world) checkCredits(round *roundHistory) {
 	if round.roster == nil {
 		return
 	}
-	for _, workstation := range world.workstations {
-		waitingSince, isLive := workstation.liveSince[round.opening.Round]
+	for _, workstation := range round.study.workstations {
+		waitingSince, healthySince, isLive := workstation.findPromise(round)
 		if !isLive || waitingSince > round.openedAt+maxTrainingTime || workstation.isMalicious() ||
-			!world.isHealthySince(workstation.home, round.openedAt) {
+			!round.isEligible(workstation) || !world.isHealthySince(workstation.home, healthySince) {
 			continue
 		}
 		world.count("promised credits")
+		if round.study.id != 0 {
+			world.count("studies: promised credits")
+		}
 		if workstation.home.isMember() {
 			world.count("promised credits of members")
 		}

@@ -45,6 +45,8 @@ type Schedule struct {
 	RollsBackModel bool
 	// Policy is empty, or the argument of DrawPolicy.
 	Policy PolicyCase
+	// Studies is the result of DrawStudies.
+	Studies []Study
 	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.
 	BurstDistribution Distribution
 	// ShareKeyLifetime is that of core.Config.

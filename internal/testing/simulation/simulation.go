@@ -130,6 +130,9 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 	}
 	world.printTrace("%d rounds, changes %+v, latency %v, jobs %v, %+v",
 		schedule.RoundCount, schedule.Changes, schedule.MaxLatency, schedule.MaxJobDuration, schedule.Settings)
+	for _, study := range schedule.Studies {
+		world.printTrace("study: %+v", study)
+	}
 	world.foundConsortium()
 	world.leader = world.validators[0]
 	world.startCoalition()
@@ -146,6 +149,12 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 		if schedule.hasPolicyVotes() && (machine.site == nil || machine.isMember()) {
 			world.startActor(machine.runPolicyOperator)
 		}
+		if len(schedule.Studies) > 0 && (machine.site == nil || machine.isMember()) {
+			world.startActor(machine.runStudyOperator)
+		}
+	}
+	if len(schedule.Studies) > 0 {
+		world.startActor(world.runProbes)
 	}
 	for _, workstation := range world.workstations {
 		world.startActor(workstation.runRounds)
@@ -162,6 +171,9 @@ func Run(schedule *Schedule, trace io.Writer) (result Result) {
 // checkProgress runs each second. previousEventCount is the number of events at its previous run.
 func (world *world) checkProgress(previousEventCount int) {
 	timeout := progressTimeout + world.computeHoldDelay()
+	if len(world.history.rounds) > 0 {
+		timeout += world.history.getCurrentRound().maxWait
+	}
 	if len(world.activeFaults) == 0 && world.Elapsed-world.progressAt > timeout {
 		world.fail("no progress for %v without a fault:%s", timeout, world.describeValidators())
 	}

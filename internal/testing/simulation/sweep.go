@@ -1,9 +1,22 @@
 package simulation
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 )
+
+// runAndAudit also requires that the offline auditor accepts the log.
+func runAndAudit(schedule *Schedule) Result {
+	result := Run(schedule, nil)
+	if result.Err != nil {
+		return result
+	}
+	if _, err := result.Log.ComputeStatement(); err != nil {
+		result.Err = fmt.Errorf("seed %d, %d validators, audit: %w", schedule.Seed, schedule.countFounders(), err)
+	}
+	return result
+}
 
 // Sweep runs the schedule of generate for each seed in [firstSeed, firstSeed+seedCount) at each of validatorCounts, on
 // workerCount goroutines. It calls report for one result at a time, and returns the sum of all counts.
@@ -20,7 +33,7 @@ func Sweep(
 	for range workerCount {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < seedCount*sizeCount; index = nextIndex.Add(1) - 1 {
-				result := Run(generate(firstSeed+index/sizeCount, validatorCounts[index%sizeCount]), nil)
+				result := runAndAudit(generate(firstSeed+index/sizeCount, validatorCounts[index%sizeCount]))
 				mutex.Lock()
 				for incident, count := range result.Counts {
 					total[incident] += count

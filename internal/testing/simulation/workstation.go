@@ -30,7 +30,13 @@ type workstation struct {
 	sampleCount  uint32
 	secretRandom *rand.Rand
 	failover     *failover.Machine
-	account      budgetAccount
+	// study is that of this client. All clients of a workstation share account.
+	study   *studyHistory
+	account *budgetAccount
+	// usedTask is the last task for which it has masked an update.
+	usedTask   uint64
+	wait       roundWait
+	timelyTask timelyTask
 	// drivers holds the operations in progress.
 	drivers []*operationDriver
 	// previous is the last participation, whose requests a replay repeats.
@@ -69,29 +75,37 @@ type participation struct {
 func (workstation *workstation) isPinned() bool {
 	schedule := workstation.home.world.schedule
 	return len(schedule.Faults) == 0 && len(schedule.Changes) == 0 && !schedule.RollsBackModel &&
-		!schedule.hasPolicyVotes() &&
+		!schedule.hasPolicyVotes() && len(schedule.Studies) == 0 &&
 		workstation.home.hospital.hasCorrectGateways() &&
 		workstation.home.hospital.RestartInterval == 0 && !workstation.isMalicious()
 }
 
-// isRevoked reports whether the workstation's hospital has been removed.
 func (workstation *workstation) isRevoked() bool {
-	world := workstation.home.world
-	return slices.Contains(world.schedule.Changes[:len(world.history.committees)-1],
-		Change{governance.RemoveHospital, workstation.home.index, -1})
+	return workstation.home.world.isRemoved(workstation.home)
 }
 
-func (workstation *workstation) runRounds(actor *actor) {
-	workstation.trust = actor.newTrust()
+// isRemoved reports whether the hospital of home has been removed.
+func (world *world) isRemoved(home *validator) bool {
+	return slices.Contains(world.schedule.Changes[:len(world.history.committees)-1],
+		Change{governance.RemoveHospital, home.index, -1})
+}
+
+func (workstation *workstation) prepareClient() {
+	workstation.trust = workstation.home.world.newTrust()
 	workstation.failover = workstation.newFailoverMachine()
 	workstation.liveSince = map[uint64]time.Duration{}
+}
+
+// runRounds takes part in the rounds of study 0.
+func (workstation *workstation) runRounds(actor *actor) {
+	workstation.prepareClient()
 	if delay := actor.schedule.WorkstationStartDelay; delay > 0 {
 		actor.sleep(delay)
 	}
 	for round := uint64(1); round <= actor.history.getLastRound(); round++ {
 		workstation.liveSince[round] = actor.Elapsed
 		response := workstation.requestWithFailover(actor,
-			protocol.Request{Operation: protocol.GetOpening, Round: round})
+			protocol.Request{Operation: protocol.GetOpening, Round: round, IsAnyStudy: true})
 		if response.Refusal != nil && workstation.isRevoked() {
 			break
 		}
@@ -100,18 +114,8 @@ func (workstation *workstation) runRounds(actor *actor) {
 		if opening.Domain.Round > round && workstation.isPinned() && workstation.previous.isLive() {
 			actor.fail("%s misses round %d", workstation.name, round)
 		}
-		if round = opening.Domain.Round; round <= actor.history.getLastRound() {
-			current := &participation{
-				workstation: workstation,
-				opening:     opening,
-				enrollment:  response.Enrollment,
-				sampleCount: workstation.sampleCount,
-				round:       round,
-				domain:      opening.Domain,
-				fault:       workstation.drawFault(actor.world),
-			}
-			current.takePart(actor)
-			workstation.previous = current
+		if round = opening.Domain.Round; round <= actor.history.getLastRound() && !opening.IsPublic {
+			workstation.runRound(actor, opening, response.Enrollment)
 		}
 	}
 	if workstation.home.hospital.IsFirewalled {
@@ -123,10 +127,24 @@ func (workstation *workstation) runRounds(actor *actor) {
 	workstation.isDone = true
 }
 
+func (workstation *workstation) runRound(actor *actor, opening *submission.Opening, enrollment *protocol.Enrollment) {
+	current := &participation{
+		workstation: workstation,
+		opening:     opening,
+		enrollment:  enrollment,
+		sampleCount: workstation.sampleCount,
+		round:       opening.Domain.Round,
+		domain:      opening.Domain,
+		fault:       workstation.drawFault(actor.world),
+	}
+	current.takePart(actor)
+	workstation.previous = current
+}
+
 func (current *participation) takePart(actor *actor) {
 	actor.count("workstation rounds: " + string(current.fault))
 	if !current.isLive() {
-		delete(current.liveSince, current.round)
+		current.withdrawPromise()
 	}
 	if current.fault == workstationAbsent || !current.applyPolicy(actor) {
 		return
@@ -195,20 +213,24 @@ func (current *participation) makeCheckIn() (*submission.Participation, protocol
 
 // maskUpdate verifies the roster in response and masks a random update. It reports whether the check-in is listed.
 func (current *participation) maskUpdate(actor *actor, response *protocol.Response) bool {
+	round := actor.history.rounds[current.round-1]
 	_, weight, err := current.participation.VerifyRoster(response)
 	if errors.Is(err, submission.ErrNotOnRoster) && current.fault == workstationChecksInTwice ||
-		errors.Is(err, submission.ErrHospitalGuilty) && current.isMalicious() {
+		errors.Is(err, submission.ErrHospitalGuilty) && current.isMalicious() ||
+		errors.Is(err, submission.ErrHospitalLeft) && !round.isEligible(current.workstation) {
 		return false
 	}
 	requireNoError(err, "verify a roster")
 	current.uploadEnd = actor.Elapsed + response.Remaining
-	values, limit := make([]int32, actor.getUpdateLength()), current.participation.GetCoordinateLimit()
+	values, limit := make([]int32, current.study.getUpdateLength()), current.participation.GetCoordinateLimit()
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
-	round := actor.history.rounds[current.round-1]
 	var clipping model.Clipping
-	if actor.schedule.Policy == CaseRepeats {
+	var sums []int64
+	if current.study.IsQuery && !current.study.settings.IsDifferential() {
+		sums = current.encodeSums(values, weight)
+	} else if actor.schedule.Policy == CaseRepeats && current.study.id == 0 {
 		clipping = current.encodeStep(actor.world, values, weight)
 		round.clippings[current.workstation] = clipping
 	}
@@ -218,13 +240,14 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	buffer := make([]int32, current.participation.GetBufferLength())
 	current.update, err = current.participation.Mask(buffer[:copy(buffer, values)])
 	requireNoError(err, "mask an update")
-	current.update.IsClipped = actor.schedule.Policy == CaseRepeats && clipping.IsClipped()
+	current.update.IsClipped = clipping.IsClipped()
+	current.usedTask = current.opening.Task
 	current.normLevels = clipping.Levels
-	current.chargeUpdate(round, weight)
+	current.chargeUpdate(actor.world, round, weight)
 	current.addGarbage(actor.world, buffer)
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
 		current.workstation, current.round, values, current.update.GetVector(), weight.SampleCount,
-		current.sampleCount,
+		current.sampleCount, sums,
 	}
 	return true
 }

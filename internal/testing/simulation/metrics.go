@@ -14,21 +14,25 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const studyMetricName = "accuracy"
+const metricName = "accuracy"
 
-// GenerateStudySchedule is GenerateSchedule with FedAdam, a metric, and a rollback unless the
+// GenerateMetricSchedule is GenerateSchedule with FedAdam, a metric, and a rollback unless the
 // validators change.
-func GenerateStudySchedule(seed uint64, validatorCount int) *Schedule {
+func GenerateMetricSchedule(seed uint64, validatorCount int) *Schedule {
 	schedule := GenerateSchedule(seed, validatorCount)
 	schedule.Settings.ServerOptimizer = string(model.FedAdam)
-	schedule.Settings.Metrics = studyMetricName + ":0:1"
+	schedule.Settings.Metrics = metricName + ":0:1"
 	schedule.RoundCount = max(schedule.RoundCount, 5)
 	schedule.RollsBackModel = len(schedule.Changes) == 0
 	return schedule
 }
 
+// getUpdateLength returns that of the open round.
 func (world *world) getUpdateLength() int {
-	return world.schedule.Settings.GetUpdateLength(&world.genesis.Membership.Manifest)
+	if len(world.history.rounds) == 0 {
+		return world.history.studies[0].getUpdateLength()
+	}
+	return world.history.getCurrentRound().study.getUpdateLength()
 }
 
 // getScore returns the metric that the workstation reports in round.
@@ -38,13 +42,13 @@ func (workstation *workstation) getScore(round uint64) float64 {
 
 // encodeMetrics overwrites the values that follow those of the model.
 func (current *participation) encodeMetrics(world *world, values []int32, weight model.Weight) {
-	if len(values) == world.schedule.ParameterCount {
+	if current.study.settings.Metrics == "" {
 		return
 	}
 	file, err := safetensors.Parse(world.initialModel)
 	requireNoError(err, "parse the first model")
 	score := current.getScore(current.round)
-	file.Metadata = map[string]string{model.MetricKeyPrefix + studyMetricName: fmt.Sprint(score)}
+	file.Metadata = map[string]string{model.MetricKeyPrefix + metricName: fmt.Sprint(score)}
 	trained, err := safetensors.Encode(file)
 	requireNoError(err, "encode a trained model")
 	update := make([]int32, len(values))
@@ -56,7 +60,7 @@ func (current *participation) encodeMetrics(world *world, values []int32, weight
 
 // checkEvaluation requires the weighted mean of the credited workstations' scores in the result of a published round.
 func (history *history) checkEvaluation(round *roundHistory) {
-	if history.world.schedule.Settings.Metrics == "" {
+	if round.study.settings.Metrics == "" {
 		return
 	}
 	var scoreSum, weightSum float64
@@ -78,7 +82,7 @@ func (history *history) checkEvaluation(round *roundHistory) {
 
 // findRollbackTarget returns the first result that has changed the model, once a later one has changed it again.
 func (history *history) findRollbackTarget() (target *auditlog.RoundResult) {
-	for _, round := range history.rounds {
+	for _, round := range history.studies[0].rounds {
 		switch {
 		case round.result == nil || !round.result.IsModelApplied:
 		case target != nil:
@@ -94,8 +98,9 @@ func (history *history) findRollbackTarget() (target *auditlog.RoundResult) {
 func (history *history) recordDecision(decision *auditlog.Decision) {
 	if history.proposedKinds[decision.Proposal] == governance.RollBack && decision.Outcome == auditlog.OutcomeApplied {
 		target := history.findRollbackTarget()
-		history.getCurrentRound().restoredModel = target.ModelDigest
-		history.optimizerState = target.OptimizerStateDigest
+		history.getCurrentRound().isRolledBack = true
+		history.studies[0].model = target.ModelDigest
+		history.studies[0].optimizerState = target.OptimizerStateDigest
 		history.world.count("model rollbacks")
 	}
 }
@@ -107,7 +112,7 @@ func (validator *validator) runRollbackOperator(operator *actor) {
 	proposer := slices.IndexFunc(operator.schedule.Hospitals, func(hospital Hospital) bool {
 		return hospital.isCorrect()
 	})
-	isRestored := func(round *roundHistory) bool { return round.restoredModel != wire.Digest{} }
+	isRestored := func(round *roundHistory) bool { return round.isRolledBack }
 	for uint64(len(history.rounds)) <= history.getLastRound() && !slices.ContainsFunc(history.rounds, isRestored) {
 		operator.sleep(drawDuration(operator.random, operatorInterval, 4*operatorInterval))
 		target := history.findRollbackTarget()

@@ -7,7 +7,7 @@ import (
 	"tavora.example/fedledger/internal/testing/simulation"
 )
 
-var studySeedCount = flag.Uint64("study-seeds", 8, "seeds of TestMetricsAndRollbacksUnderGeneratedFaults")
+var metricSeedCount = flag.Uint64("metric-seeds", 8, "seeds of TestMetricsAndRollbacksUnderGeneratedFaults")
 
 func TestMetricsAndRollbacksUnderGeneratedFaults(t *testing.T) {
 	t.Parallel()
@@ -16,7 +16,7 @@ func TestMetricsAndRollbacksUnderGeneratedFaults(t *testing.T) {
 			t.Error(result.Err)
 		}
 	}
-	counts := simulation.Sweep(simulation.GenerateStudySchedule, 1, *studySeedCount, []int{4}, 2, reportFailure)
+	counts := simulation.Sweep(simulation.GenerateMetricSchedule, 1, *metricSeedCount, []int{4}, 2, reportFailure)
 	t.Logf("%d evaluations and %d rollbacks", counts["evaluations"], counts["model rollbacks"])
 	if counts["evaluations"] < counts["schedules"] || counts["model rollbacks"] < counts["schedules"]/4 {
 		t.Errorf("expected an evaluation for each of the %d schedules, and a rollback for 1 in 4", counts["schedules"])
@@ -26,7 +26,7 @@ func TestMetricsAndRollbacksUnderGeneratedFaults(t *testing.T) {
 // With 4 hospitals, two mask layers lower the scale of the encoding, on which the tally of the metrics depends.
 func TestMetricsWithTwoMaskLayers(t *testing.T) {
 	t.Parallel()
-	schedule := simulation.GenerateStudySchedule(1, 4)
+	schedule := simulation.GenerateMetricSchedule(1, 4)
 	schedule.InvestigateEveryRound()
 	if counts := runSchedule(t, schedule).Counts; counts["evaluations"] == 0 || counts["investigations"] == 0 {
 		t.Errorf("counts are %v, expected evaluations and investigations", counts)
