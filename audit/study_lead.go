@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ func (state *ledgerState) applyLeadChange(record *auditlog.LeadChange) error {
 		return nil
 	case governance.CreateStudy:
 		study.QueryCount++
+		// The query inherits the study's configuration. Delegated values remove no key, so the merge cannot fail.
+		change.Configuration, _ = study.Configuration.MergeChanges(change.Configuration)
 	}
 	return state.applyChange(change)
 }
@@ -46,7 +49,7 @@ func (study *studyState) checkLeadAuthority(change *governance.Change) error {
 	case kind == governance.SetConfiguration:
 		return study.Approved.CheckDelegated(change.Settings)
 	case kind == governance.CreateStudy && change.Plan != nil && change.Plan.Query != nil:
-		return study.checkLeadQuery(change.Plan)
+		return cmp.Or(study.checkLeadQuery(change.Plan), study.Approved.CheckDelegated(change.Configuration))
 	case kind == governance.PauseTraining, kind == governance.ResumeTraining && !study.IsPaused,
 		kind == governance.EndStudy && isQuery,
 		kind == governance.RollBack && len(change.Settings) == 0 && change.ManifestDigest == study.Approved.Manifest:
