@@ -125,10 +125,11 @@ func (light *Node) update() {
 		light.updateSlowLink()
 	}
 	light.sessions.AnswerRequests()
+	light.studies.fetchTasks()
+	light.reader.update()
 	if light.roles != nil {
 		light.downloads.update(light.studies.listStudies())
 	}
-	light.reader.update()
 	light.sendHeartbeats()
 	if light.ReportReadiness != nil {
 		light.ReportReadiness(light.IsReady())

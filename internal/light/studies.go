@@ -104,13 +104,18 @@ func (tracker *studyTracker) findTask(id membership.StudyID) *answer {
 	return fetched
 }
 
-// listStudies returns the latest known state of each joined study, and fetches the tasks that have changed. isComplete
-// is false while nothing is known of one.
+// fetchTasks reads the tasks that have changed.
+func (tracker *studyTracker) fetchTasks() {
+	for _, reference := range tracker.references {
+		tracker.findTask(reference.Study)
+	}
+}
+
+// listStudies returns the latest known state of each joined study. isComplete is false while nothing is known of one.
 func (tracker *studyTracker) listStudies() (studies []*study, isComplete bool) {
 	studies = []*study{tracker.shown}
 	isComplete = true
 	for _, reference := range tracker.references {
-		tracker.findTask(reference.Study)
 		switch held := tracker.tasks[reference.Study]; {
 		case reference.Study == tracker.shown.Record.GetID():
 		case held == nil:

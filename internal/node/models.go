@@ -27,7 +27,7 @@ func (node *Node) storeDerivedArtifacts() {
 func (node *Node) storeIfMissing(digest wire.Digest, build func() []byte) {
 	if !node.artifacts.Has(digest) && !node.artifacts.IsWriting(digest) {
 		content := build()
-		node.artifacts.Write(wire.HashBytes(content), content, func() { node.requestUpdate(0) })
+		node.artifacts.Write(wire.HashBytes(content), content, func() {})
 	}
 }
 
