@@ -124,10 +124,11 @@ func TestNoUpdateLeavesWithoutNoiseAndASavedCharge(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newCluster(t, 4, 1)
 			saveCount := 0
-			client := cluster.newClient(0, Config{Accountant: requireValue(NewAccountant(Accounting{Save: func([]byte) error {
+			accountant := requireValue(NewAccountant(Accounting{Save: func([]byte) error {
 				saveCount++
 				return saveErr
-			}}))})
+			}}))
+			client := cluster.newClient(0, Config{Accountant: accountant})
 			round := requireValue(client.WaitForRound(t.Context(), 1))
 			setBudget(round.opening, 0)
 			if err := round.CheckIn(t.Context(), 1); err != nil {

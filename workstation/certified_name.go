@@ -57,7 +57,8 @@ func (attempt *attempt) findCurrentName(ctx context.Context, round uint64) (stri
 	}
 	opening := client.getLatestOpening()
 	if opening == nil || opening.Domain.Round < round {
-		response, err := attempt.call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: round, IsAnyStudy: true})
+		request := protocol.Request{Operation: protocol.GetOpening, Round: round, IsAnyStudy: true}
+		response, err := attempt.call(ctx, request)
 		if err == nil {
 			opening, err = client.trust.VerifyOpening(response, round)
 		}

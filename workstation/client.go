@@ -324,7 +324,8 @@ func (client *Client) enterRound(
 		client.latestModelDigest = opening.Model
 		client.round = &Round{
 			Task: &Task{
-				client: client, opening: opening, privacyRefusal: client.checkPrivacy(opening, response.Enrollment.Name),
+				client: client, opening: opening,
+				privacyRefusal: client.checkPrivacy(opening, response.Enrollment.Name),
 			},
 			participation: participation,
 			enrollment:    *response.Enrollment,

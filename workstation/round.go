@@ -168,7 +168,8 @@ func (task *Task) GetModel(ctx context.Context) ([]byte, error) {
 			}
 			return task.downloadRemoteModel(ctx, attempt, remote)
 		})
-	if failure, isFinal := errors.AsType[*OutcomeError](err); isFinal && task.round != nil && task.round.hasMaskedUpdate() {
+	failure, isFinal := errors.AsType[*OutcomeError](err)
+	if isFinal && task.round != nil && task.round.hasMaskedUpdate() {
 		return nil, fmt.Errorf("round %d: validators refuse the model: %s", failure.Round, failure.Reason)
 	}
 	return model, err

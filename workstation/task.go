@@ -212,7 +212,7 @@ func (task *Task) GetQuery() []byte {
 	return cmp.Or(task.getTerms().Query, &membership.Query{}).Definition
 }
 
-// GetEvaluatedModel downloads and verifies the safetensors file that a query evaluates. It returns nil if there is none.
+// GetEvaluatedModel downloads and verifies the safetensors file that a query evaluates, or returns nil.
 func (task *Task) GetEvaluatedModel(ctx context.Context) ([]byte, error) {
 	terms := task.getTerms()
 	digest := cmp.Or(terms.Query, &membership.Query{}).EvaluatedModel

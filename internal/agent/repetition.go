@@ -37,7 +37,7 @@ func (work *participation) holdCreditedUpdate(isResultUnknown bool) {
 // dropOutdatedUpdate keeps the held update only if source has the same values, so no proposal has changed them.
 func (agent *agent) dropOutdatedUpdate(ctx context.Context, source *workstation.Task) {
 	held := agent.held
-	if held == nil {
+	if held == nil || source.GetTaskNumber() == 0 {
 		return
 	}
 	isSameTask := slices.Equal(held.StudyValues, agent.listStudyValues(source))

@@ -134,6 +134,7 @@ func FetchModel(ctx context.Context, directory Directory, minRound uint64) ([]by
 // loadClientConfig returns what the clients of all studies share.
 func loadClientConfig(options Options, configuration Config) (shared workstation.Config, err error) {
 	directory := options.Directory
+	logOptions := &slog.HandlerOptions{Level: configuration.LogLevel}
 	shared = workstation.Config{
 		WrapRoundTripper: options.WrapRoundTripper,
 
@@ -142,7 +143,7 @@ func loadClientConfig(options Options, configuration Config) (shared workstation
 		BootstrapPeer:  configuration.BootstrapPeer,
 		AllowedPrivacy: configuration.AllowedPrivacy,
 		HospitalKey:    configuration.HospitalKey,
-		Logger:         slog.New(slog.NewTextHandler(options.Stderr, &slog.HandlerOptions{Level: configuration.LogLevel})),
+		Logger:         slog.New(slog.NewTextHandler(options.Stderr, logOptions)),
 	}
 	genesisFile, err := textfile.ReadFile(config.ResolvePath(string(directory), configuration.GenesisPath))
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -39,7 +40,10 @@ type studyCluster struct {
 }
 
 func newStudyCluster(t *testing.T) *studyCluster {
-	cluster := newTestCluster(t, 1, 3*time.Second, 3*time.Second)
+	return wrapStudyCluster(newTestCluster(t, 1, 3*time.Second, 3*time.Second))
+}
+
+func wrapStudyCluster(cluster *testCluster) *studyCluster {
 	return &studyCluster{testCluster: cluster, terms: map[string]*membership.Terms{}, addresses: map[Directory]string{}}
 }
 
@@ -47,7 +51,7 @@ func newStudyCluster(t *testing.T) *studyCluster {
 func (cluster *studyCluster) createStudy(
 	plan membership.Plan, settings map[string]string, archive []byte, joinedIndexes ...int,
 ) {
-	for index := range hospitalCount {
+	for index := range cluster.firewalls {
 		plan.Participants = append(plan.Participants, localcluster.GetHospitalName(index))
 	}
 	plan.Lead = plan.Participants[1]
@@ -221,7 +225,8 @@ func TestOneAgentServesStudiesWithOneTrainerAtATime(t *testing.T) {
 				for _, record := range records {
 					hasVersion := strings.Contains(record.Receipt.Entry, `"data_version":"v7"`)
 					if record.Result.StudyID != uint32(cluster.terms[name].Study) || hasVersion != (name == "lung") {
-						t.Errorf("study %q has the result %+v and the entry %s", name, record.Result, record.Receipt.Entry)
+						t.Errorf("study %q has the result %+v and the entry %s",
+							name, record.Result, record.Receipt.Entry)
 					}
 				}
 			}
@@ -266,7 +271,54 @@ func TestResultOutlastsAPostponedRoundButNotAPause(t *testing.T) {
 		number, _, err = client.fetchTask(t.Context(), withdrawn)
 		requireNoError(t, err)
 		client.requireOutcome(t, number, encodeModel("", 1, 1), workstation.OutcomeFinalized)
+		if count := len(cluster.listRecords(0, "lung", workstation.OutcomeFinalized)); count != 2 {
+			t.Errorf("the workstation has %d credits, expected 2, and none for the withdrawn task", count)
+		}
 	})
+}
+
+func TestRestartedAgentSubmitsAResultInOneRoundOnly(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		cluster.createStudy(membership.Plan{Name: "lung"}, map[string]string{"training_time": "30s"}, nil, 0, 1, 2, 3)
+		cluster.startStudyWorkstations("lung", 1, 2, 3)
+		stop := func() {}
+		restartAgent := func() *socketClient {
+			stop()
+			_, stop = cluster.startStudyAgent(0, Options{Study: "lung"})
+			return cluster.connectTrainer(0, "lung")
+		}
+		first, _, err := restartAgent().fetchTask(t.Context(), 0)
+		requireNoError(t, err)
+		client := restartAgent()
+		client.requireTask(t, first)
+		credit := client.requireOutcome(t, first, encodeModel("", 1, 1), workstation.OutcomeFinalized)
+
+		client = restartAgent()
+		second, _, err := client.fetchTask(t.Context(), 0)
+		repeated := client.requireOutcome(t, first, encodeModel("", 1, 1), workstation.OutcomeFinalized)
+		if err != nil || second <= first || repeated.Round != credit.Round {
+			t.Fatalf("task %d (error %v) follows %d, whose repeated result has round %d, expected round %d",
+				second, err, first, repeated.Round, credit.Round)
+		}
+		cluster.waitForCredits(1, "lung", len(cluster.waitForCredits(1, "lung", 0))+2)
+		client.requireOutcome(t, second, encodeModel("", 1, 1), workstation.OutcomeLate)
+		if count := len(cluster.listRecords(0, "lung", workstation.OutcomeFinalized)); count != 1 {
+			t.Errorf("the workstation has %d credits, expected 1", count)
+		}
+	})
+}
+
+func TestSocketServesTheEvaluatedModelOfItsTaskOnly(t *testing.T) {
+	trainer := &socketTrainer{assignment: &assignment{task: task{round: 7, evaluatedModel: []byte("model")}}}
+	for number, expected := range map[int]string{7: "model", 8: "that task is not on offer\n"} {
+		response := httptest.NewRecorder()
+		target := fmt.Sprintf("/v1/rounds/%d/evaluated-model", number)
+		trainer.newHandler().ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), "GET", target, nil))
+		if actual := response.Body.String(); actual != expected {
+			t.Errorf("task %d has the answer %q, expected %q", number, actual, expected)
+		}
+	}
 }
 
 func TestRecordsSkipOtherStudiesAcrossLeavingAndARestart(t *testing.T) {
@@ -314,6 +366,45 @@ func TestRecordsSkipOtherStudiesAcrossLeavingAndARestart(t *testing.T) {
 	})
 }
 
+func TestStudyIsServedByAMemberAndByAStandby(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		member := newChangingHospital(t, true, true)
+		cluster := wrapStudyCluster(member.testCluster)
+		standby := &changingHospital{testCluster: member.testCluster}
+		standby.enrollStandby(standbyIndex, cluster.allowNewAddress(0))
+		settings := map[string]string{"training_time": testTrainingTime.String()}
+		cluster.createStudy(membership.Plan{Name: "lung"}, settings, nil, 0, 1, joiningIndex)
+		cluster.startStudyWorkstations("lung", 0, 1, joiningIndex)
+		creditCount := len(cluster.waitForCredits(joiningIndex, "lung", 1))
+		cluster.stopValidators[0]()
+		cluster.waitForCredits(0, "lung", creditCount+3)
+		cluster.submitConsent("lung", joiningIndex, true)
+		cluster.waitForState(joiningIndex, "lung", "has left")
+		cluster.waitForState(0, "lung", stateWaiting)
+	})
+}
+
+func TestFoundingStudyTakesAndDropsATrainingTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		setTrainingTime := func(text string) uint64 {
+			settings := map[string]string{"training_time": text}
+			return cluster.applyChange(governance.Change{Kind: governance.SetSettings, Settings: settings})
+		}
+		setTrainingTime(testTrainingTime.String())
+		var duration atomic.Int64
+		duration.Store(int64(testTrainingTime / 2)) // It exceeds all timeouts of a round.
+		for index := range hospitalCount {
+			cluster.startStudyAgent(index, Options{})
+			cluster.startStudyTrainer(index, "", func() { time.Sleep(time.Duration(duration.Load())) })
+		}
+		cluster.waitForCredits(0, "", 2)
+		duration.Store(int64(time.Second))
+		round := setTrainingTime("0s")
+		cluster.waitForRecord(0, round+2, workstation.OutcomeFinalized, "")
+	})
+}
+
 func TestDeliveredCodeRunsOnlyWithItsAllowedDigest(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		var archive bytes.Buffer
@@ -338,7 +429,8 @@ func TestDeliveredCodeRunsOnlyWithItsAllowedDigest(t *testing.T) {
 		for index, isDelivered := range []bool{true, true, false} {
 			for _, record := range cluster.waitForCredits(index, "lung", 2) {
 				if strings.Contains(record.Receipt.Entry, digest) != isDelivered {
-					t.Errorf("workstation %d has the entry %s, expected the digest: %t", index, record.Receipt.Entry, isDelivered)
+					t.Errorf("workstation %d has the entry %s, expected the digest: %t",
+						index, record.Receipt.Entry, isDelivered)
 				}
 			}
 		}

@@ -35,9 +35,9 @@ func (directory Directory) LoadStudyState() (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
-// recordStudyState logs and stores each change. Study 0 needs none, because its rounds go on and have records.
+// recordStudyState logs each change, and stores it unless the study is study 0, which never ends.
 func (agent *agent) recordStudyState(state string) {
-	if agent.Study == "" || state == agent.studyState {
+	if state == agent.studyState || agent.Study == "" && state == stateActive && agent.studyState == "" {
 		return
 	}
 	agent.studyState = state
@@ -46,6 +46,9 @@ func (agent *agent) recordStudyState(state string) {
 		level = slog.LevelWarn
 	}
 	agent.logger.Log(context.Background(), level, "the study's state has changed", "state", state)
+	if agent.Study == "" {
+		return
+	}
 	if err := durable.ReplaceFile(agent.Directory.getStudyStatePath(), []byte(state+"\n"), 0o600); err != nil {
 		agent.logger.Warn("cannot record the study's state", "error", err)
 	}

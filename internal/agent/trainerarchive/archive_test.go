@@ -131,8 +131,8 @@ func FuzzUnpack(f *testing.F) {
 		if err := os.Mkdir(directory, 0o700); err != nil {
 			t.Fatal(err)
 		}
-		if unpackErr, validateErr := Unpack(archive, directory), Validate(archive); unpackErr != nil && validateErr == nil {
-			t.Fatalf("a valid archive fails to unpack: %v", unpackErr)
+		if err := Unpack(archive, directory); err != nil && Validate(archive) == nil {
+			t.Fatalf("a valid archive fails to unpack: %v", err)
 		}
 		err := filepath.Walk(parent, func(path string, information fs.FileInfo, err error) error {
 			if err == nil && path != parent &&

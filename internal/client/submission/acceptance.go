@@ -83,7 +83,8 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 	case accepted.Covers(policy):
 		return nil
 	case isValid && !isKnownKey:
-		return fmt.Errorf("privacy=%s is accepted by %s", policy.Privacy, describeUnknownKey(stated.Key, source.Hospital))
+		return fmt.Errorf("privacy=%s is accepted by %s",
+			policy.Privacy, describeUnknownKey(stated.Key, source.Hospital))
 	default:
 		return errors.New(accepted.DescribeRefusal(source.Hospital, policy))
 	}

@@ -60,6 +60,7 @@ func checkConsent(opening *Opening, source AcceptanceSource, knownKey identity.P
 	terms := opening.Terms
 	consent := opening.Consents[source.Hospital]
 	ledger := opening.Domain.Ledger
+	manifestDigest := wire.HashBytes(wire.Encode(&opening.Manifest))
 	switch {
 	case consent.HasLeft || consent.Terms != terms.ComputeDigest(ledger) || !consent.Verify(ledger):
 		return fmt.Errorf("hospital %q has not joined the current terms of study %q; its operator can run "+
@@ -69,7 +70,7 @@ func checkConsent(opening *Opening, source AcceptanceSource, knownKey identity.P
 	case !consent.IncludesWorkstation(source.Workstation):
 		return fmt.Errorf("hospital %q has joined study %q without workstation %q",
 			source.Hospital, terms.Name, source.Workstation)
-	case opening.Settings.GetPolicy() != terms.Policy || wire.HashBytes(wire.Encode(&opening.Manifest)) != terms.Manifest:
+	case opening.Settings.GetPolicy() != terms.Policy || manifestDigest != terms.Manifest:
 		return fmt.Errorf("the policy or the model's tensors differ from the terms of study %q", terms.Name)
 	}
 	if obstacle := opening.GetMembership().DescribePrivacyObstacle(source.Hospital); obstacle != "" {

@@ -197,7 +197,8 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 		trust.standbys = standbys
 		trust.revision++
 	}
-	return &Opening{Opening: *opening, Digest: digest, PreviousRound: GetPreviousRound(entry.RoundStudy, entry.Round)}, nil
+	previousRound := GetPreviousRound(entry.RoundStudy, entry.Round)
+	return &Opening{Opening: *opening, Digest: digest, PreviousRound: previousRound}, nil
 }
 
 // VerifyResult verifies the answer to protocol.GetResult for round.
