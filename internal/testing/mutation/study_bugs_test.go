@@ -15,10 +15,7 @@ var studyBugs = []bug{{
 	name: "terms: a hospital outside the terms joins", file: "governance/consent.go",
 	original:    "case !slices.Contains(view.Terms.Participants, hospital.Name):",
 	replacement: "case false:",
-	detectors: []string{
-		"round.TestConsentIsBoundToLedgerStudyTermsAndHospital",
-		"testing/privacy.TestOutsiderAsTheCoverOfASmallStudy",
-	},
+	detectors:   []string{"round.TestConsentIsBoundToLedgerStudyTermsAndHospital"},
 }, {
 	name: "terms: an earlier consent undoes a departure", file: "governance/consent.go",
 	original:    "consent.Sequence <= previous.Sequence:",

@@ -76,6 +76,8 @@ type roundHistory struct {
 	// With hasDeadline, check_in_timeout starts at most maxWait after the opening, also without a check-in.
 	hasDeadline bool
 	maxWait     time.Duration
+	// actionCount counts the actions that the operators of policies and studies have submitted.
+	actionCount int
 	// totals adds up plainUpdate.sums.
 	totals []int64
 	// hospitalCount is the number of validators in the round.

@@ -106,8 +106,11 @@ func (validator *validator) checkStoreSize() {
 	// The blocks' allowance covers a tiny model. A larger one needs its model, aggregate and shards.
 	bytesPerRound += 4 * max(0, world.schedule.ParameterCount-40) * (2 + len(world.workstations))
 	limit := min(len(world.history.rounds), retainedRoundCount)*bytesPerRound + len(world.history.entries)*bytesPerEntry
-	// Each study has its files, its part of the snapshots, and actions that are logged or refused.
+	// Each study has its files and its part of the snapshots. An action has a payload, and may cause three blocks.
 	limit += len(world.history.plannedStudies) * bytesPerStudy
+	for _, round := range world.history.rounds[max(0, len(world.history.rounds)-retainedRoundCount):] {
+		limit += round.actionCount * 4 * bytesPerBlock
+	}
 	// A payload of the coalition may be stored for two blocks, and cause those and an empty one.
 	limit += 2*world.coalition.getLedgerBytes() + 3*world.coalition.payloadCount*bytesPerBlock
 	if sizeBytes := validator.disk.GetSizeBytes() - validator.sumQuotaPayloadBytes(); sizeBytes > limit {

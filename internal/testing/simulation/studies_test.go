@@ -49,3 +49,15 @@ func TestEachKindOfStudyBesideAMember(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestIdleStudyStopsNoOther(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.NewSchedule(1, 4)
+	schedule.Studies = []simulation.Study{{
+		Name: "idle", Privacy: membership.PrivacyExact, Participants: []int{0, 1, 2}, CollusionLimit: 1,
+		ParameterCount: 1, IsIdle: true,
+	}}
+	if counts := runSchedule(t, schedule).Counts; counts["studies: rounds aborted with privacy=exact"] < 2 {
+		t.Errorf("the counts are %v, expected two aborted rounds of the study", counts)
+	}
+}

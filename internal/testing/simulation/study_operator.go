@@ -172,6 +172,7 @@ func (operator *studyOperator) drawForbiddenChange(study *studyHistory) *governa
 
 // submitAction uploads body with action, unless that is empty.
 func (connection *connection) submitAction(action *governance.Action, body []byte) {
+	connection.history.getCurrentRound().actionCount++
 	request := protocol.Request{Operation: protocol.SubmitAction, Action: action}
 	if len(body) > 0 {
 		request.Operation = protocol.BeginModelUpload
