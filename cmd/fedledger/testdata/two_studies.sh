@@ -12,7 +12,8 @@ cp train.sh app
 tar -czf app.tar.gz -C app .
 digest=$(sha256sum app.tar.gz | cut -d ' ' -f 1)
 terms=(--model zero.safetensors --collusion-limit 1 --rounds 2 --set privacy=exact --set norm_limit=1)
-apply_change study lung --hospitals north,south,east --trainer app.tar.gz --set training_time=2s "${terms[@]}"
+apply_change study lung --hospitals north,south,east --trainer app.tar.gz --set training_time=2s \
+  --set check_in_timeout=3s "${terms[@]}"
 apply_change study heart --hospitals south,east,west "${terms[@]}"
 expect_output "$digest" fedledger study show lung --directory east
 
