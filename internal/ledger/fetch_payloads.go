@@ -44,7 +44,8 @@ func (instance *instance) fetchPayloads() {
 	for _, part := range instance.fetcher.parts {
 		// Until a certificate covers the payloads, only the proposer is known to hold them.
 		sources := []identity.PublicKey{instance.getLeaderKey()}
-		if height := part.locators[0].Height; !part.isProposed {
+		if !part.isProposed {
+			height := part.locators[0].Height
 			if sourcesByHeight[height] == nil {
 				sourcesByHeight[height] = instance.listSources(peers, height, true)
 			}

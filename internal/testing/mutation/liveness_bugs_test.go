@@ -5,7 +5,7 @@ var livenessBugs = []bug{{
 	name:     "coalition: a claimed height displaces the proposer as a source",
 	file:     "ledger/fetch_payloads.go",
 	original: "if !part.isProposed {",
-	replacement: "if claimants := instance.listSources(part.locators[0].Height, false); claimants != nil " +
+	replacement: "if claimants := instance.listSources(peers, part.locators[0].Height, false); claimants != nil " +
 		"{ sources = claimants }\nif !part.isProposed {",
 	sweep: "testing/simulation.TestCoalitionWithFalseHeights",
 }, {
