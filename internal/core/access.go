@@ -24,6 +24,8 @@ type Access struct {
 	// Self is the key of this process, and IsLight reports that it is a light gateway.
 	Self    identity.PublicKey
 	IsLight bool
+	// HasTasks is set once the ledger has a second study or a training time.
+	HasTasks bool
 	// Verifier is nil at a light gateway.
 	Verifier *auditlog.Verifier
 }
@@ -88,6 +90,20 @@ func (access *Access) MayReadStudy(key identity.PublicKey, study *membership.Stu
 	}
 	gateway, isGateway := context.FindGateway(key)
 	return isGateway && study.IsJoinedBy(&context.Membership.Hospitals[gateway.GetHospital()])
+}
+
+// CountStudies returns how many studies beside study 0 the client with key may serve at once. An agent also asks its own
+// gateway about those that its hospital has yet to join.
+func (access *Access) CountStudies(key identity.PublicKey) (studyCount int) {
+	if access.HasTasks && access.IsOwnHospital(key) {
+		return membership.MaxActiveStudies
+	}
+	for _, study := range access.Context.Membership.ListStudies()[1:] {
+		if !study.IsEnded && access.MayReadStudy(key, study) {
+			studyCount++
+		}
+	}
+	return studyCount
 }
 
 // FindMember returns the member hospital whose own key is key.

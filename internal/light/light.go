@@ -238,6 +238,7 @@ func (light *Node) updateAccess() {
 		light.access = &core.Access{
 			Peers: map[identity.PublicKey]string{}, Context: light.context, Self: light.self, IsLight: true,
 			MaxBodyBytes: max(core.MinBodyBytes, light.context.MaxArtifactBytes),
+			HasTasks:     len(light.studies.references) > 0,
 		}
 		for _, validator := range validators {
 			light.access.AddPeer(validator.Key, validator.Address)

@@ -2,6 +2,7 @@ package light_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -194,5 +195,19 @@ func TestMemberStatesTheTrainingTimeThatRemains(t *testing.T) {
 		if (remaining - 30*time.Second).Abs() > time.Second/2 {
 			t.Errorf("gateway %d states %v, expected 30s", client.Home.Index, remaining)
 		}
+	}
+}
+
+func TestWorkstationMayKeepConnectionsForEachStudy(t *testing.T) {
+	fixture := newStudyFixture(t)
+	countStudies := func(gateway *nodetest.Validator, client *nodetest.Workstation) int {
+		return gateway.Access.CountStudies(client.Key.GetPublicKey())
+	}
+	actual := []int{countStudies(fixture.member, fixture.own[0])}
+	_, joined := fixture.startStudy("lung", 31, 0, 1, 2)
+	actual = append(actual, countStudies(fixture.member, fixture.own[0]), countStudies(joined[0].Home, joined[0]),
+		countStudies(fixture.Validators[1], joined[0]), countStudies(fixture.Validators[1], fixture.own[0]))
+	if expected := []int{0, membership.MaxActiveStudies, membership.MaxActiveStudies, 1, 0}; !slices.Equal(actual, expected) {
+		t.Errorf("the counts are %v, expected %v", actual, expected)
 	}
 }

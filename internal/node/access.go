@@ -44,7 +44,7 @@ func (node *Node) updateAccess() {
 	maxSnapshotBytes += studyCount * maxStudyBytes
 	access := &validatorAccess{Access: core.Access{
 		MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), Self: node.self, Context: context,
-		Verifier: node.certifier.GetVerifier(),
+		Verifier: node.certifier.GetVerifier(), HasTasks: context.Snapshot.Task.EntryIndex != 0,
 	}}
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {
 		access.bootstrapPriority = 1

@@ -35,6 +35,8 @@ const (
 	// maxLaneConnectionCount allows a connection and its replacement.
 	maxClientConnectionCount = 8
 	maxLaneConnectionCount   = 2
+	// connectionsPerStudy holds the waits for a task, a round and a result, and a transfer.
+	connectionsPerStudy = 4
 	// keyConnectionRate and keyConnectionBurst limit the new connections of one key.
 	keyConnectionRate  = 100
 	keyConnectionBurst = 400

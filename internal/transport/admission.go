@@ -78,12 +78,8 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	for connection.lane < wire.LaneCount && lanePath != GetLanePath(connection.lane) {
 		connection.lane++
 	}
-	maxCount := maxLaneConnectionCount
-	if connection.lane == wire.LaneCount {
-		if request.URL.Path != ClientPath {
-			return http.StatusNotFound, fmt.Errorf("path is %q, expected %q", request.URL.Path, ClientPath)
-		}
-		maxCount = maxClientConnectionCount
+	if connection.lane == wire.LaneCount && request.URL.Path != ClientPath {
+		return http.StatusNotFound, fmt.Errorf("path is %q, expected %q", request.URL.Path, ClientPath)
 	}
 
 	acceptor.mutex.Lock()
@@ -112,6 +108,7 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	}
 	connection.IsOperator = connection.Key == acceptor.config.Mesh.config.Key.GetPublicKey()
 	connection.IsPeer = acceptor.isAllowed(connection.Key, wire.LaneConsensus)
+	maxCount := acceptor.getConnectionLimit(connection)
 	if connections := state.connections[connection.lane]; len(connections) >= maxCount && !connection.IsOperator {
 		acceptor.closeConnectionLocked(connections[0])
 	}
@@ -121,6 +118,17 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 		acceptor.addClientLocked(connection)
 	}
 	return http.StatusSwitchingProtocols, nil
+}
+
+// getConnectionLimit returns how many connections the key of connection may have on its lane. It needs the mutex.
+func (acceptor *Acceptor) getConnectionLimit(connection *Connection) int {
+	if connection.lane != wire.LaneCount {
+		return maxLaneConnectionCount
+	}
+	if countStudies := acceptor.config.Mesh.limitPolicy.CountStudies; countStudies != nil {
+		return maxClientConnectionCount + connectionsPerStudy*countStudies(connection.Key)
+	}
+	return maxClientConnectionCount
 }
 
 func (acceptor *Acceptor) removeConnection(connection *Connection) {

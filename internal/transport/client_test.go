@@ -19,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorynet"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 )
 
 var testRequest = &protocol.Request{Operation: protocol.GetStatus}
@@ -280,6 +281,25 @@ func TestConnectionLimitAndRevocationCloseConnections(t *testing.T) {
 		for range maxClientConnectionCount {
 			_ = receiveValue(t, ended)
 		}
+	})
+}
+
+func TestConnectionLimitGrowsWithTheStudies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const studyCount = 5
+		validator := startTestValidator(t, 1, serveEcho)
+		validator.acceptor.SetPolicy(ratelimit.Policy{
+			HospitalCount: 1, GetHospital: func(identity.PublicKey) string { return "" },
+			CountStudies: func(identity.PublicKey) int { return studyCount },
+		})
+		var clients []*Client
+		for range maxClientConnectionCount + studyCount*connectionsPerStudy + 1 {
+			clients = append(clients, validator.dial(t, Dialer{}))
+		}
+		if _, err := clients[0].Call(t.Context(), testRequest); err == nil {
+			t.Error("the oldest connection is still open")
+		}
+		requireEcho(t, clients[1], 1)
 	})
 }
 

@@ -20,6 +20,7 @@ func newLimitPolicy(access *core.Access, self identity.PublicKey) ratelimit.Poli
 		Round: context.Domain.Round, HospitalCount: len(context.Committee.Keys), MaxBodyBytes: access.MaxBodyBytes,
 		ShardBytes:  max(minShardBytes, field.ElementSize*context.Layout.GetShardLength()),
 		GetHospital: access.GetHospital, OwnHospital: access.GetHospital(self), MemberQuotas: map[string]int{},
+		CountStudies: access.CountStudies,
 	}
 	for _, hospital := range context.Membership.Hospitals {
 		if hospital.Name == policy.OwnHospital {

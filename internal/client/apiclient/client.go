@@ -73,10 +73,12 @@ func (client *Client) GetStatus(ctx context.Context, round uint64, phase protoco
 	return client.endpoint.extractStatus(client.Call(ctx, request))
 }
 
-// GetOpening waits until a round of at least minRound is open, and returns the latest.
+// GetOpening waits until a round of at least minRound is open, and returns the latest. In a round of another study than
+// 0, that is the public opening.
 func (client *Client) GetOpening(ctx context.Context, minRound uint64) (*submission.Opening, error) {
 	minRound = max(minRound, client.trust.GetLatestRound())
-	response, err := client.Call(ctx, protocol.Request{Operation: protocol.GetOpening, Round: minRound})
+	request := protocol.Request{Operation: protocol.GetOpening, Round: minRound, IsAnyStudy: true}
+	response, err := client.Call(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type Policy struct {
 	Round uint64
 	// HospitalCount counts the validators.
 	HospitalCount int
+	// CountStudies, if not nil, returns how many studies beside study 0 the client with key may serve at once.
+	CountStudies func(key identity.PublicKey) int
 	// MaxBodyBytes bounds all bodies, and ShardBytes those that a peer may send without a request.
 	MaxBodyBytes, ShardBytes int
 	// PeerBytesPerSecond is the least rate at which a validator lets each peer send, or 0 at a light gateway.
