@@ -185,6 +185,47 @@ groups:
           summary: "Rounds that still fit the privacy budget: {{ $value }}."
           fix: Export the model, or run 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT'.
 
+      - alert: FedledgerStudyInvitation
+        expr: fedledger_study_info{participation="invited", state!="ended"} == 1
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: This hospital has neither joined nor declined the current terms of study {{ $labels.study }}.
+          fix: Read 'fedledger study show {{ $labels.study }}', then run 'study join' or 'study leave'.
+
+      - alert: FedledgerStudyRoundsAborting
+        expr: >-
+          fedledger_study_unpublished_rounds >= 2
+          and ignoring (state, participation) fedledger_study_info{state="active"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The rounds of study {{ $labels.study }} keep aborting, so its model does not change.
+          fix: The dashboard shows the abort reason and the hospitals without credit.
+
+      - alert: FedledgerStudyNoCredit
+        expr: >-
+          fedledger_study_uncredited_rounds >= 2
+          and ignoring (state, participation) fedledger_study_info{state="active"}
+        labels: {severity: warning}
+        annotations:
+          summary: This hospital has earned nothing in the last {{ $value }} rounds of study {{ $labels.study }}.
+          fix: Check that the agents serve that study, with 'fedledger workstation status'.
+
+      - alert: FedledgerStudyBudgetLow
+        expr: fedledger_study_remaining_rounds <= 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Rounds that still fit the privacy budget of study {{ $labels.study }}: {{ $value }}."
+          fix: Export the model, and propose a larger budget or the end of the study.
+
+      - alert: FedledgerStudyModelDegraded
+        expr: fedledger_study_lasting_drop == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The first metric of study {{ $labels.study }} has stayed well short of its best value.
+          fix: Its lead removes the cause, and runs 'fedledger study rollback {{ $labels.study }} best'.
+
       - alert: FedledgerApprovalRequested
         expr: fedledger_proposals_awaiting_approval > 0
         for: 10m

@@ -181,3 +181,28 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 100m
         exp_samples: [{labels: '{alertname="FedledgerRoundsAborting", instance="twice"}', value: 1}]
+  # Each study has one fault, or none. A paused one raises no alert about its last rounds.
+  - interval: 1m
+    input_series:
+      - {series: 'fedledger_study_info{study="new", state="waiting", participation="invited"}', values: 1x20}
+      - {series: 'fedledger_study_info{study="missed", state="ended", participation="invited"}', values: 1x20}
+      - {series: 'fedledger_study_info{study="off", state="active", participation="joined"}', values: 1x20}
+      - {series: 'fedledger_study_unpublished_rounds{study="off"}', values: 2x20}
+      - {series: 'fedledger_study_uncredited_rounds{study="off"}', values: 1x20}
+      - {series: 'fedledger_study_info{study="unserved", state="active", participation="joined"}', values: 1x20}
+      - {series: 'fedledger_study_uncredited_rounds{study="unserved"}', values: 2x20}
+      - {series: 'fedledger_study_info{study="paused", state="paused", participation="joined"}', values: 1x20}
+      - {series: 'fedledger_study_unpublished_rounds{study="paused"}', values: 2x20}
+      - {series: 'fedledger_study_uncredited_rounds{study="paused"}', values: 2x20}
+      - {series: 'fedledger_study_remaining_rounds{study="paused"}', values: 11x20}
+      - {series: 'fedledger_study_remaining_rounds{study="spent"}', values: 0x20}
+      - {series: 'fedledger_study_lasting_drop{study="damaged"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, study) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="FedledgerStudyInvitation", study="new"}', value: 1}
+          - {labels: '{alertname="FedledgerStudyRoundsAborting", study="off"}', value: 1}
+          - {labels: '{alertname="FedledgerStudyNoCredit", study="unserved"}', value: 1}
+          - {labels: '{alertname="FedledgerStudyBudgetLow", study="spent"}', value: 1}
+          - {labels: '{alertname="FedledgerStudyModelDegraded", study="damaged"}', value: 1}

@@ -34,6 +34,7 @@ With --model, each workstation is an agent process that runs COMMAND, or without
 socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND which data to use.`,
 		Example: `  fedledger demo
   fedledger demo --validators 4 --workstations 20 --malicious
+  fedledger demo --validators 7 --studies 3
   fedledger demo --model model.safetensors --output trained.safetensors -- python train.py`,
 	}
 	flags := command.Flags()
@@ -43,6 +44,7 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 	flags.IntVar(&options.WorkstationCount, "workstations", 0,
 		"number of workstations in all (default 40 for each hospital)")
 	flags.IntVar(&options.RoundCount, "rounds", 5, "number of training rounds")
+	flags.IntVar(&options.StudyCount, "studies", 0, "train this many studies, each on about half of the hospitals")
 	flags.Uint64Var(&options.Seed, "seed", 1, "selects the dropouts and the order of the scans")
 	flags.StringVar(&options.Directory,
 		"directory", "", "create and keep the keys, data and logs in this empty directory (default: a temporary one)")
@@ -60,6 +62,9 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 	configuration := flags.StringArray("configuration", nil,
 		"with --model: a value for all trainers, as `KEY=VALUE` (repeatable)")
 	loadModel := addManifestFlags(command)
+	for _, name := range []string{"model", "malicious", "takeover"} {
+		command.MarkFlagsMutuallyExclusive("studies", name)
+	}
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		hasModelFlag := slices.ContainsFunc([]string{"output", "tensor", "training-timeout", "configuration"}, flags.Changed)
 		switch {

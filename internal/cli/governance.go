@@ -41,11 +41,12 @@ func newGovernanceShowCommand() *cobra.Command {
 	}
 	waits := command.Flags().Bool("wait", false, "wait until proposal ID is closed, and fail unless it is applied")
 	modelPath := command.Flags().String("save-model", "", "write the model of proposal ID to this file")
+	trainerPath := command.Flags().String("save-trainer", "", "write the trainer's archive of proposal ID to this file")
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, arguments []string,
 	) (*report, error) {
-		if len(arguments) == 0 && (*waits || *modelPath != "") {
-			return nil, errors.New("--wait and --save-model need a proposal's ID")
+		if len(arguments) == 0 && (*waits || *modelPath+*trainerPath != "") {
+			return nil, errors.New("--wait, --save-model and --save-trainer need a proposal's ID")
 		}
 		if len(arguments) == 0 {
 			return reportOverview(ctx, client)
@@ -54,20 +55,45 @@ func newGovernanceShowCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		if *modelPath != "" {
-			file, err := client.GetProposedModel(ctx, id)
-			if err == nil {
-				file, err = model.ExportFile(file)
-			}
-			if err == nil {
-				err = writeOutputFile(command, *modelPath, file)
-			}
-			if err != nil {
+		if *modelPath+*trainerPath != "" {
+			if err := saveProposedFiles(ctx, command, client, id, *modelPath, *trainerPath); err != nil {
 				return nil, err
 			}
 		}
 		return reportProposal(ctx, client, id, *waits)
 	})
+}
+
+// saveProposedFiles skips a file whose path is empty.
+func saveProposedFiles(
+	ctx context.Context, command *cobra.Command, client *operator.Client, id uint64, modelPath, trainerPath string,
+) error {
+	content, err := client.GetProposedModel(ctx, id)
+	if err != nil {
+		return err
+	}
+	proposal, _, err := client.GetProposal(ctx, id, false)
+	if err != nil {
+		return err
+	}
+	modelSizeBytes := len(content)
+	if plan := proposal.Change.Plan; plan != nil {
+		modelSizeBytes -= min(plan.TrainerSizeBytes, len(content))
+	}
+	if modelPath != "" && modelSizeBytes == 0 || trainerPath != "" && modelSizeBytes == len(content) {
+		return fmt.Errorf("proposal %d does not have the file that is to be saved", id)
+	}
+	if trainerPath != "" {
+		err = writeOutputFile(command, trainerPath, content[modelSizeBytes:])
+	}
+	if err != nil || modelPath == "" {
+		return err
+	}
+	file, err := model.ExportFile(content[:modelSizeBytes])
+	if err != nil {
+		return err
+	}
+	return writeOutputFile(command, modelPath, file)
 }
 
 func reportOverview(ctx context.Context, client *operator.Client) (*report, error) {

@@ -71,7 +71,7 @@ func (source *modelSource) resolveRollbackArgument(
 	if err != nil {
 		return 0, digest, fmt.Errorf("the model is %q, expected a round, a digest or %q", argument, bestModelArgument)
 	}
-	digest, err = source.findRoundModelDigest(ctx, round)
+	digest, err = source.findListedDigest(ctx, models, round)
 	return round, digest, err
 }
 

@@ -178,7 +178,7 @@ func parseStudySettings(assignments []string, roundLimit uint64) (map[string]str
 func newProposeTermsCommand() *cobra.Command {
 	var options *planFlags
 	parse := func(ctx context.Context, draft *proposalDraft, arguments []string) error {
-		overview, err := selectGovernedStudy(ctx, draft.client, arguments[0])
+		overview, err := draft.client.SelectGovernedStudy(ctx, arguments[0])
 		if err != nil {
 			return err
 		}
@@ -197,7 +197,7 @@ func newProposeTermsCommand() *cobra.Command {
 }
 
 func parseStudyName(ctx context.Context, draft *proposalDraft, arguments []string) error {
-	_, err := selectGovernedStudy(ctx, draft.client, arguments[0])
+	_, err := draft.client.SelectGovernedStudy(ctx, arguments[0])
 	return err
 }
 

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,7 +39,7 @@ func newModelListCommand() *cobra.Command {
 		for index, listed := range models {
 			rows[index].ListedModel = listed
 			if listed.IsReplaced {
-				digest, err := source.findRoundModelDigest(ctx, listed.Round)
+				digest, err := source.findListedDigest(ctx, models, listed.Round)
 				if err != nil {
 					return nil, err
 				}
@@ -127,10 +129,63 @@ func (source *modelSource) findRoundModelDigest(ctx context.Context, round uint6
 	if err := source.checkRoundHasEnded(round); err != nil {
 		return wire.Digest{}, err
 	}
+	if source.study != 0 {
+		return source.findResultDigest(ctx, round)
+	}
 	if round+1 == source.opening.Domain.Round {
+		if source.opening.Model == (wire.Digest{}) {
+			return source.findResultDigest(ctx, round)
+		}
 		return source.opening.Model, nil
 	}
-	return source.GetOpeningModelDigest(ctx, round+1)
+	entry, err := source.GetEndedOpeningEntry(ctx, round+1)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	if entry.Study != 0 {
+		return source.findResultDigest(ctx, round)
+	}
+	return entry.ModelDigest, nil
+}
+
+// errNoRoundModel reports a model that no single entry of the log certifies for its round.
+var errNoRoundModel = errors.New("the study's model is not the result of that round; use a digest of 'model list'")
+
+// findResultDigest is findRoundModelDigest if the next round may be of another study.
+func (source *modelSource) findResultDigest(ctx context.Context, round uint64) (wire.Digest, error) {
+	models, err := source.ListModels(ctx)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	result, err := source.GetResult(ctx, max(round, 1))
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	if listed := findLastOfRound(models, round); round == 0 || result.Study != source.study ||
+		listed != nil && listed.Digest != result.ModelDigest {
+		return wire.Digest{}, fmt.Errorf("round %d: %w", round, errNoRoundModel)
+	}
+	return result.ModelDigest, nil
+}
+
+// findListedDigest is findRoundModelDigest that takes the word of models where the log certifies nothing.
+func (source *modelSource) findListedDigest(
+	ctx context.Context, models []protocol.ListedModel, round uint64,
+) (wire.Digest, error) {
+	digest, err := source.findRoundModelDigest(ctx, round)
+	if listed := findLastOfRound(models, round); listed != nil && errors.Is(err, errNoRoundModel) {
+		return listed.Digest, nil
+	}
+	return digest, err
+}
+
+func findLastOfRound(models []protocol.ListedModel, round uint64) *protocol.ListedModel {
+	for _, listed := range slices.Backward(models) {
+		if listed.Round == round {
+			return &listed
+		}
+	}
+	return nil
 }
 
 func (source *modelSource) checkRoundHasEnded(round uint64) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func newModelHistoryCommand() *cobra.Command {
 		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.\n" +
 			"The figure after ± is two standard deviations of the value's rounding error.",
 	}
-	roundCount := command.Flags().Uint64("last", 144, "the number of ended rounds to read; 0 for all")
+	roundCount := command.Flags().Uint64("last", 144, "the number of the study's ended rounds to read; 0 for all")
 	afterRound := command.Flags().Uint64("after-round", 0, "instead of --last: read all rounds after this one")
 	command.MarkFlagsMutuallyExclusive("last", "after-round")
 	return configureModelCommand(command, func(ctx context.Context, source *modelSource, _ []string) (*report, error) {
@@ -86,21 +87,42 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount, afterRou
 	openRound := source.opening.Domain.Round
 	history.LedgerID = source.opening.Domain.Ledger
 	history.LastRound = openRound - 1
-	firstRound := min(afterRound, openRound) + 1
-	if roundCount != 0 && roundCount < openRound {
-		firstRound = openRound - roundCount
+	results, err := source.listLatestResults(ctx, cmp.Or(roundCount, openRound), afterRound)
+	for _, result := range slices.Backward(results) {
+		history.addAdjustments(result)
+		if result.Evaluation != nil {
+			history.addEvaluation(result.Round, result.Evaluation)
+		}
 	}
-	for round := firstRound; round < openRound; round++ {
+	return history, err
+}
+
+// listLatestResults returns up to maxCount results of the study's rounds after afterRound, latest first.
+func (source *modelSource) listLatestResults(
+	ctx context.Context, maxCount, afterRound uint64,
+) (results []*auditlog.RoundResult, err error) {
+	for round := source.opening.Domain.Round - 1; round > afterRound && uint64(len(results)) < maxCount; {
 		result, err := source.GetResult(ctx, round)
 		if err != nil {
 			return nil, fmt.Errorf("get the result of round %d: %w", round, err)
 		}
-		history.addAdjustments(result)
-		if result.Evaluation != nil {
-			history.addEvaluation(round, result.Evaluation)
+		previousRound := result.PreviousRound
+		if result.Study == source.study {
+			results = append(results, result)
+		} else {
+			task, err := source.GetTask(ctx, source.studyName, source.opening)
+			if err != nil {
+				return nil, err
+			}
+			previousRound = task.PreviousRound
+		}
+		round--
+		// Study 0 states no previous round until the ledger has a second study. A task may be later than the opening.
+		if previousRound != 0 || source.study != 0 {
+			round = min(round, previousRound)
 		}
 	}
-	return history, nil
+	return results, nil
 }
 
 func (history *modelHistory) addEvaluation(round uint64, evaluation *auditlog.Evaluation) {

@@ -29,7 +29,7 @@ const openingTimeout = 10 * time.Second
 
 // modelSourceFlags selects the validators from which a command reads models, and the key that it proves to them.
 type modelSourceFlags struct {
-	directory                            *string
+	directory, study                     *string
 	keyDirectory, genesisPath, validator string
 	timeout                              time.Duration
 }
@@ -37,9 +37,13 @@ type modelSourceFlags struct {
 // modelSource is one validator with its latest certified opening.
 type modelSource struct {
 	*apiclient.Client
-	name    string
+	name, studyName string
+	study           membership.StudyID
+	// opening is, except in study 0, the study's latest task with the domain of the latest round.
 	opening *submission.Opening
-	// isLogOnly reports that opening has only the epoch, the round and the model.
+	// taskIndex is the log index of that task, or 0.
+	taskIndex int64
+	// isLogOnly reports that opening has only the epoch, the round and, in a round of study 0, the model.
 	isLogOnly bool
 }
 
@@ -47,7 +51,7 @@ type modelSource struct {
 func configureModelCommand(
 	command *cobra.Command, read func(ctx context.Context, source *modelSource, arguments []string) (*report, error),
 ) *cobra.Command {
-	options := modelSourceFlags{directory: addValidatorDirectoryFlag(command)}
+	options := modelSourceFlags{directory: addValidatorDirectoryFlag(command), study: addStudyFlag(command)}
 	flags := command.Flags()
 	flags.StringVar(&options.keyDirectory, "key-directory", "",
 		"instead of --directory: the directory with the identity.key of an auditor or a workstation")
@@ -65,6 +69,7 @@ func configureModelCommand(
 		var requests sync.WaitGroup
 		for index, source := range sources {
 			defer source.Close()
+			source.studyName = *options.study
 			requests.Go(func() { failures[index] = source.fetchOpening(command.Context()) })
 		}
 		requests.Wait()
@@ -94,7 +99,9 @@ func (source *modelSource) fetchOpening(ctx context.Context) (err error) {
 	defer cancel()
 	source.opening, err = source.GetOpening(ctx, 0)
 	source.isLogOnly = errors.Is(err, apiclient.ErrLogOnly)
-	if source.isLogOnly {
+	if source.studyName != membership.FoundingStudyName && err == nil {
+		err = source.fetchTask(ctx)
+	} else if source.studyName == membership.FoundingStudyName && source.isLogOnly {
 		err = source.fetchOpeningEntry(ctx)
 	}
 	if err != nil {
@@ -103,11 +110,31 @@ func (source *modelSource) fetchOpening(ctx context.Context) (err error) {
 	return nil
 }
 
+// fetchTask replaces opening by the study's task or, after an error, by nil.
+func (source *modelSource) fetchTask(ctx context.Context) (err error) {
+	latest := source.opening
+	source.opening = nil
+	if source.study, err = source.SelectStudy(ctx, source.studyName); err != nil {
+		return err
+	}
+	task, err := source.GetTask(ctx, source.studyName, latest)
+	if err != nil {
+		return err
+	}
+	task.Domain = latest.Domain
+	source.opening = task.Opening
+	source.taskIndex = task.EntryIndex
+	return nil
+}
+
 func (source *modelSource) fetchOpeningEntry(ctx context.Context) error {
 	entry, err := source.GetOpeningEntry(ctx, protocol.Request{Operation: protocol.GetOpening})
 	if err == nil {
 		domain := wire.Domain{Epoch: entry.Epoch, Round: entry.Round}
-		source.opening = &submission.Opening{Opening: protocol.Opening{Domain: domain, Model: entry.ModelDigest}}
+		source.opening = &submission.Opening{Opening: protocol.Opening{Domain: domain}}
+		if entry.Study == 0 {
+			source.opening.Model = entry.ModelDigest
+		}
 	}
 	return err
 }
@@ -129,14 +156,15 @@ func selectCurrentSources(sources []*modelSource) (current []*modelSource, err e
 		}
 	}
 	slices.SortStableFunc(current, func(left, right *modelSource) int {
-		return cmp.Compare(right.opening.Domain.Round, left.opening.Domain.Round)
+		return cmp.Or(cmp.Compare(right.taskIndex, left.taskIndex),
+			cmp.Compare(right.opening.Domain.Round, left.opening.Domain.Round))
 	})
 	return current, nil
 }
 
 func newOwnModelSource(client *operator.Client) (*modelSource, error) {
 	reader, err := client.NewReader()
-	return &modelSource{Client: reader, name: "the hospital's validator"}, err
+	return &modelSource{Client: reader, name: "the hospital's validator", studyName: client.GetStudyName()}, err
 }
 
 func (options modelSourceFlags) listSources() (sources []*modelSource, err error) {

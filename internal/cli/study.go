@@ -39,24 +39,12 @@ func configureStudyCommand(command *cobra.Command, run studyAction) *cobra.Comma
 	return configureOperatorCommand(command, func(
 		ctx context.Context, client *operator.Client, arguments []string,
 	) (*report, error) {
-		overview, err := selectGovernedStudy(ctx, client, arguments[0])
+		overview, err := client.SelectGovernedStudy(ctx, arguments[0])
 		if err != nil {
 			return nil, err
 		}
 		return run(ctx, client, overview, arguments[1:])
 	})
-}
-
-// selectGovernedStudy selects a study that has terms, and returns its overview.
-func selectGovernedStudy(ctx context.Context, client *operator.Client, name string) (*governance.Overview, error) {
-	if name == membership.FoundingStudyName {
-		return nil, fmt.Errorf("study %q belongs to the whole consortium, and has no terms or lead; use "+
-			"'fedledger governance show' and 'propose'", name)
-	}
-	if err := client.SelectStudy(ctx, name); err != nil {
-		return nil, err
-	}
-	return client.GetOverview(ctx)
 }
 
 // effectFlag is --wait of a command whose action takes effect when the round ends.
@@ -81,7 +69,7 @@ func (flag effectFlag) reportEffect(
 func newStudyJoinCommand() *cobra.Command {
 	command := &cobra.Command{Use: "join NAME", Short: "Sign a study's terms and privacy policy for this hospital"}
 	names := command.Flags().String("workstations", "",
-		"the `NAMES` that take part, separated by commas (default: all, later ones too)")
+		"the `NAMES` that take part, separated by commas (default: those named before, or else all, later ones too)")
 	digest := command.Flags().String("digest", "",
 		"the digest that 'study show NAME' printed (required once the terms have changed)")
 	flag := addEffectFlag(command)
@@ -97,7 +85,10 @@ func newStudyJoinCommand() *cobra.Command {
 			return nil, fmt.Errorf("--digest is %q, expected that of version %d of the terms; read 'fedledger study "+
 				"show %s', which prints it", *digest, study.Terms.Version, study.Terms.Name)
 		case command.Flags().Changed("workstations") && len(consent.Workstations) == 0:
-			return nil, errors.New("--workstations is empty, expected at least one name; omit it to join with all")
+			return nil, errors.New("--workstations is empty, expected at least one name")
+		}
+		if len(consent.Workstations) == 0 {
+			consent.Workstations = study.Consent.Workstations // Joining new terms must not add workstations unasked.
 		}
 		table := newTable(command.ErrOrStderr())
 		writeTerms(table, overview)

@@ -51,6 +51,9 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		cmp.Or(status.Hospital, "none: the key is not in this epoch's committee"), status.IsReady, status.Round,
 		status.Phase, status.Epoch,
 		status.Quorum, len(status.Peers), status.LogSize, status.CheckpointSize)
+	if status.Study != "" {
+		fmt.Fprintf(table, "study of the round\t%s\n", status.Study)
+	}
 	fmt.Fprintf(table, "privacy\t%s\n", cmp.Or(status.PrivacyObstacle, status.Privacy))
 	if status.UpdateBits == membership.PackedUpdateBits || status.PackingObstacle != "" {
 		fmt.Fprintf(table, "updates\t%s\n", cmp.Or(status.PackingObstacle, "packed to 15 bits"))

@@ -25,6 +25,9 @@ type Inspection struct {
 	Membership *membership.Membership
 	// Snapshot has all studies. It is immutable, and nil at a light gateway.
 	Snapshot *round.Snapshot
+	// IsForeignRound reports a light gateway whose hospital has not joined the round's study. Membership is then that
+	// of study 0, and paused.
+	IsForeignRound bool
 	// Deadline is the local deadline of the phase. It is zero while no timer runs.
 	Deadline time.Time
 	Log      LogReader
@@ -50,4 +53,9 @@ type Inspection struct {
 	OpenProposals  []governance.Proposal
 	// ClosedProposals holds the latest ones, oldest first. A light gateway knows none.
 	ClosedProposals []governance.Proposal
+}
+
+// IsPaused reports whether the ledger trains nothing.
+func (inspection *Inspection) IsPaused() bool {
+	return inspection.Membership.IsTrainingPaused() && !inspection.IsForeignRound
 }

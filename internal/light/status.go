@@ -193,6 +193,7 @@ func (light *Node) Inspect() *core.Inspection {
 		light.history.replacements.requestCheck(light.Host.Now())
 		inspection.Models = append(slices.Clone(light.history.replacements.replaced),
 			protocol.RetainedModel{Digest: roles.view.Opening.Model})
+		inspection.IsForeignRound = roles.view.Opening.IsPublic
 		inspection.Evaluation = roles.view.Opening.Evaluation
 		if roles.timer != nil {
 			inspection.Deadline = roles.timer.deadline

@@ -90,7 +90,8 @@ const (
 	MaxInvestigationInterval     = 1_000_000_000
 	defaultInvestigationInterval = 16
 	minTimeout                   = 100 * time.Millisecond
-	maxTimeout                   = 7 * 24 * time.Hour
+	// MaxTimeout bounds each duration among the settings.
+	MaxTimeout = 7 * 24 * time.Hour
 )
 
 // GetDefaultSettings returns the settings of a consortium that closes a round every 10 minutes. The two timeouts
@@ -123,10 +124,10 @@ func (settings *Settings) GetMinNeighborHospitals(validatorCount int) int {
 // Validate refuses settings that could expose an update or keep rounds from ending.
 func (settings *Settings) Validate(validatorCount int) error {
 	return errors.Join(
-		checkRange("round_period", settings.RoundPeriod, 0, Duration(maxTimeout)),
-		checkRange("check_in_timeout", settings.CheckInTimeout, Duration(minTimeout), Duration(maxTimeout)),
-		checkRange("submit_timeout", settings.SubmitTimeout, Duration(minTimeout), Duration(maxTimeout)),
-		checkRange("grace_period", settings.GracePeriod, Duration(minTimeout), Duration(maxTimeout)),
+		checkRange("round_period", settings.RoundPeriod, 0, Duration(MaxTimeout)),
+		checkRange("check_in_timeout", settings.CheckInTimeout, Duration(minTimeout), Duration(MaxTimeout)),
+		checkRange("submit_timeout", settings.SubmitTimeout, Duration(minTimeout), Duration(MaxTimeout)),
+		checkRange("grace_period", settings.GracePeriod, Duration(minTimeout), Duration(MaxTimeout)),
 		checkRange("min_neighbor_hospitals", settings.GetMinNeighborHospitals(validatorCount),
 			identity.GetThreshold(validatorCount), identity.GetQuorum(validatorCount)-1),
 		checkRange("min_survivor_fraction", settings.MinSurvivorFraction, 0.01, 1),

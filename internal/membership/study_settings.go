@@ -77,5 +77,5 @@ func (settings *Settings) validateTrainingTime() error {
 		return fmt.Errorf("training_time is %v and round_period is %v, expected at most one of the two",
 			settings.TrainingTime, settings.RoundPeriod)
 	}
-	return checkRange("training_time", settings.TrainingTime, 0, Duration(maxTimeout))
+	return checkRange("training_time", settings.TrainingTime, 0, Duration(MaxTimeout))
 }

@@ -12,7 +12,7 @@ import (
 // A study's backoff is check_in_timeout after its first aborted round, and each further one multiplies it.
 const (
 	backoffFactor = 4
-	maxBackoff    = membership.Duration(time.Hour)
+	MaxBackoff    = membership.Duration(time.Hour)
 )
 
 // DueTime is Delay after the agreed time SinceUnixMillis.
@@ -105,7 +105,7 @@ func (state *State) computeBackoff() membership.Duration {
 	if state.Result.Outcome != auditlog.OutcomeAborted || state.Result.IsRepeated {
 		return 0
 	}
-	return min(maxBackoff, max(state.Study.Settings.CheckInTimeout, backoffFactor*state.StudyState.Schedule.Backoff))
+	return min(MaxBackoff, max(state.Study.Settings.CheckInTimeout, backoffFactor*state.StudyState.Schedule.Backoff))
 }
 
 // computePeriodDelay returns the time until a round must open so that its uploads end with a round_period. Other

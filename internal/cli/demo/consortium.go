@@ -29,6 +29,8 @@ const demoPrivacy = membership.PrivacyExact
 // Options describes a demo.
 type Options struct {
 	ValidatorCount, MemberCount, WorkstationCount, RoundCount int
+	// StudyCount, unless 0, replaces study 0 by that many studies with RoundCount rounds each.
+	StudyCount int
 	// Seed selects the dropouts and the order of the scans. Keys and masks are always random.
 	Seed uint64
 	// Directory, which must hold no files, receives the keys and data and is kept. The default is a temporary one.
@@ -69,6 +71,8 @@ func (options Options) Validate() error {
 		return fmt.Errorf("--rounds is %d, expected at least %d with --malicious", options.RoundCount, attackRound)
 	case options.HasTakeover && options.RoundCount < takeoverRound:
 		return fmt.Errorf("--rounds is %d, expected at least %d with --takeover", options.RoundCount, takeoverRound)
+	case options.StudyCount < 0 || options.StudyCount > membership.MaxActiveStudies:
+		return fmt.Errorf("--studies is %d, expected 0 to %d", options.StudyCount, membership.MaxActiveStudies)
 	case options.RoundCount < 1:
 		return fmt.Errorf("--rounds is %d, expected at least 1", options.RoundCount)
 	}

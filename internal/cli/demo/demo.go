@@ -13,6 +13,10 @@ import (
 
 const tableRowFormat = "%5v  %8v  %8v  %7v  %8v  %v\n"
 
+var tableHeadings = []any{
+	"round", "credited", "dropouts", "time", "accuracy", "distance from the mean of the clipped updates",
+}
+
 // Run trains the synthetic diagnosis model and writes one line for each round to output, and progress to
 // progressOutput. It returns an error if a model of the ledger is not the mean of the clipped updates.
 func Run(ctx context.Context, options Options, output, progressOutput io.Writer) error {
@@ -30,9 +34,12 @@ func Run(ctx context.Context, options Options, output, progressOutput io.Writer)
 	if options.MemberCount > 0 {
 		fmt.Fprintf(output, "%d more hospitals are members, with a gateway and no validator.\n", options.MemberCount)
 	}
-	fmt.Fprintf(output, "Dropouts in each round: %d. They check in and then stay silent, so uploads end at their "+
-		"deadline, after %v.\n",
-		options.countDropouts(options.WorkstationCount), submitTimeout)
+	dropouts := fmt.Sprint(options.countDropouts(options.WorkstationCount))
+	if options.StudyCount > 0 && dropouts != "0" {
+		dropouts = formatPercentage(dropoutFraction)
+	}
+	fmt.Fprintf(output, "Dropouts in each round: %s. They check in and then stay silent, so uploads end at their "+
+		"deadline, after %v.\n", dropouts, submitTimeout)
 	timeoutFactor := computeTimeoutFactor(submitTimeout)
 	if timeoutFactor > 1 {
 		fmt.Fprintf(output, "The validators share too few cores for their default timeouts, so they run with "+
@@ -45,7 +52,10 @@ func Run(ctx context.Context, options Options, output, progressOutput io.Writer)
 		manifest, initialModel, synthetic.SampleCount, checkInTimeout, submitTimeout, timeoutFactor, synthetic.Metrics,
 	}
 	return runConsortium(ctx, options, task, output, func(ctx context.Context, layout localcluster.Layout) error {
-		fleet, err := newFleet(options, layout, submitTimeout, progress)
+		if options.StudyCount > 0 {
+			return trainStudies(ctx, options, layout, task, progress, output)
+		}
+		fleet, err := newFleet(options, layout, submitTimeout, progress, "", nil)
 		if err != nil {
 			return err
 		}
@@ -60,28 +70,19 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		return err
 	}
 	fleet.progress.clearLine()
-	fmt.Fprintf(output, "\n"+tableRowFormat,
-		"round", "credited", "dropouts", "time", "accuracy", "distance from the mean of the clipped updates")
+	fmt.Fprintf(output, "\n"+tableRowFormat, tableHeadings...)
 	fmt.Fprintf(output, tableRowFormat, 0, "-", "-", "-", formatPercentage(accuracy), "-")
 	appliedCount := 0
 	for round := range uint64(fleet.options.RoundCount) {
-		record, err := fleet.runRound(ctx, round+1)
+		record, cells, err := fleet.runCheckedRound(ctx, round+1)
 		if err != nil {
-			return fmt.Errorf("round %d: %w", round+1, err)
-		}
-		comment, err := record.checkResult(fleet.options.overrideSettings(membership.GetDefaultSettings(demoPrivacy)))
-		if err != nil {
-			return fmt.Errorf("round %d: %w", round+1, err)
+			return err
 		}
 		if record.result.IsModelApplied {
 			appliedCount++
 		}
-		if accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.countHospitals()); err != nil {
-			return err
-		}
-		fleet.progress.clearLine()
-		fmt.Fprintf(output, tableRowFormat, round+1, record.result.ContributionCount, record.result.DropoutCount,
-			fmt.Sprintf("%.1f s", record.duration.Seconds()), formatPercentage(accuracy), comment)
+		accuracy = record.accuracy
+		fmt.Fprintf(output, tableRowFormat, cells...)
 		if record.result.IsInvestigated {
 			err = fleet.followInvestigation(ctx, round+1, output)
 		} else if record.hasGarbage {
@@ -95,6 +96,24 @@ func trainModel(ctx context.Context, fleet *fleet, initialModel []byte, output i
 		return errors.New("every round aborted")
 	}
 	return compareWithLoneHospital(fleet, appliedCount, accuracy, output)
+}
+
+// runCheckedRound also returns the round's cells under tableHeadings.
+func (fleet *fleet) runCheckedRound(ctx context.Context, round uint64) (_ *roundRecord, cells []any, err error) {
+	record, err := fleet.runRound(ctx, round)
+	if err != nil {
+		return nil, nil, fmt.Errorf("round %d: %w", round, err)
+	}
+	comment, err := record.checkResult(fleet.options.overrideSettings(membership.GetDefaultSettings(demoPrivacy)))
+	if err != nil {
+		return nil, nil, fmt.Errorf("round %d: %w", round, err)
+	}
+	record.accuracy, err = synthetic.MeasureAccuracy(record.nextModel, fleet.options.countHospitals())
+	fleet.progress.clearLine()
+	return record, []any{
+		round, record.result.ContributionCount, record.result.DropoutCount,
+		fmt.Sprintf("%.1f s", record.duration.Seconds()), formatPercentage(record.accuracy), comment,
+	}, err
 }
 
 func compareWithLoneHospital(fleet *fleet, roundCount int, accuracy float64, output io.Writer) error {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,8 +35,8 @@ type fleet struct {
 
 // member is one workstation. Its last five fields describe the current round.
 type member struct {
-	client                    *workstation.Client
-	hospital, indexInHospital int
+	client                        *workstation.Client
+	id, hospital, indexInHospital int
 
 	round                              *workstation.Round
 	update                             synthetic.ClippedUpdate
@@ -50,29 +51,37 @@ func (options Options) countDropouts(workstationCount int) int {
 	return int(math.Round(dropoutFraction * float64(workstationCount)))
 }
 
+// newFleet returns the workstations of hospitals, for the study with that name. Without hospitals it returns all.
 func newFleet(
 	options Options, layout localcluster.Layout, submitTimeout time.Duration, progress *progress,
+	study string, hospitals []int,
 ) (*fleet, error) {
 	genesisFile, err := os.ReadFile(layout.GetGenesisPath())
 	if err != nil {
 		return nil, err
 	}
 	// Validators share the cores, so on a small machine a heartbeat can be late by as long as a phase takes.
-	config := workstation.Config{SilenceTimeout: max(minSilenceTimeout, submitTimeout)}
+	config := workstation.Config{Study: study, SilenceTimeout: max(minSilenceTimeout, submitTimeout)}
 	if config.Genesis, err = workstation.ParseGenesis(genesisFile); err != nil {
 		return nil, err
 	}
 	fleet := &fleet{options: options, layout: layout, progress: progress}
+	endID := 0
 	for hospital := range options.countHospitals() {
+		firstID := endID
+		endID += options.countWorkstations(hospital)
+		if hospitals != nil && !slices.Contains(hospitals, hospital) {
+			continue
+		}
 		for index := range options.countWorkstations(hospital) {
-			if config.Key, err = workstation.LoadKey(layout.GetWorkstationDirectory(len(fleet.members))); err != nil {
+			if config.Key, err = workstation.LoadKey(layout.GetWorkstationDirectory(firstID + index)); err != nil {
 				return nil, err
 			}
 			client, err := workstation.NewClient(config)
 			if err != nil {
 				return nil, err
 			}
-			fleet.members = append(fleet.members, &member{client: client, hospital: hospital, indexInHospital: index})
+			fleet.members = append(fleet.members, &member{client: client, id: firstID + index, hospital: hospital, indexInHospital: index})
 		}
 	}
 	return fleet, nil
@@ -135,13 +144,13 @@ type step struct {
 func (fleet *fleet) runStep(ctx context.Context, step step) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(step.maxConcurrency)
-	for index, member := range fleet.members {
+	for _, member := range fleet.members {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
 			if err := step.run(member, ctx); err != nil {
-				return fmt.Errorf("%s: %w", localcluster.GetWorkstationName(index), err)
+				return fmt.Errorf("%s: %w", localcluster.GetWorkstationName(member.id), err)
 			}
 			fleet.progress.countCompletion()
 			return nil

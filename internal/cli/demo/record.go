@@ -24,6 +24,8 @@ type roundRecord struct {
 	creditedUpdates []synthetic.ClippedUpdate
 	hasGarbage      bool
 	duration        time.Duration
+	// accuracy is that of nextModel on held-out scans.
+	accuracy float64
 }
 
 func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ *roundRecord, err error) {
@@ -40,11 +42,11 @@ func fetchRoundRecord(ctx context.Context, members []*member, number uint64) (_ 
 		return nil, err
 	}
 	record.maxNormLimit = slices.Max(slices.Collect(maps.Values(limits)))
-	nextRound, err := client.WaitForRound(ctx, number+1)
+	nextTask, err := client.WaitForTask(ctx, number+1)
 	if err != nil {
 		return nil, err
 	}
-	if record.nextModel, err = nextRound.GetModel(ctx); err != nil {
+	if record.nextModel, err = nextTask.GetModel(ctx); err != nil {
 		return nil, err
 	}
 	for _, member := range members {

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -29,6 +30,8 @@ type localValidator struct {
 	err    error
 	// hospitals is nil unless the process is ready and has listed them.
 	hospitals []membership.Hospital
+	// studies is nil at a standby, and like hospitals.
+	studies []governance.StudySummary
 	// isMember is true if the process is a member's gateway.
 	isMember bool
 }
@@ -49,25 +52,23 @@ func queryLocalValidator(ctx context.Context, directory string) (local localVali
 	if !local.status.IsReady {
 		return local // The overview would wait for a quorum.
 	}
-	hospitals, err := fetchHospitals(ctx, client, local.status)
-	if err != nil {
+	if local.status.IsLightGateway {
+		local.hospitals, _ = fetchHospitals(ctx, client, local.status) // The checks of the peers name the cause.
+	}
+	if local.status.IsStandby {
 		return local
 	}
-	local.hospitals = hospitals
+	if overview, err := client.GetOverview(ctx); err == nil {
+		local.hospitals = overview.Hospitals
+		local.studies = overview.Studies
+	}
 	return local
 }
 
-// fetchHospitals returns the current hospitals. A light gateway serves no overview, but has them in its opening.
+// fetchHospitals returns the current hospitals from the opening of a light gateway, which serves no overview.
 func fetchHospitals(
 	ctx context.Context, client *operator.Client, status *protocol.Status,
 ) ([]membership.Hospital, error) {
-	if !status.IsLightGateway {
-		overview, err := client.GetOverview(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return overview.Hospitals, nil
-	}
 	reader, err := client.NewReader()
 	if err != nil {
 		return nil, err

@@ -37,7 +37,8 @@ type Client struct {
 	address  string
 	endpoint *apiclient.Endpoint
 	// study is the one that overviews describe.
-	study membership.StudyID
+	study     membership.StudyID
+	studyName string
 	// member is nil unless the hospital has a gateway in place of a validator.
 	member *memberClient
 }

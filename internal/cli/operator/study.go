@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -9,9 +10,10 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-// SelectStudy makes the later overviews and readers describe the study with name.
+// SelectStudy makes the later overviews describe the study with name.
 func (client *Client) SelectStudy(ctx context.Context, name string) error {
 	client.study = 0
+	client.studyName = ""
 	if name == membership.FoundingStudyName {
 		return nil
 	}
@@ -23,6 +25,7 @@ func (client *Client) SelectStudy(ctx context.Context, name string) error {
 	for _, summary := range overview.Studies {
 		if summary.Name == name {
 			client.study = summary.ID
+			client.studyName = name
 			return nil
 		}
 		names = append(names, summary.Name)
@@ -31,8 +34,25 @@ func (client *Client) SelectStudy(ctx context.Context, name string) error {
 		name, names)
 }
 
+// SelectGovernedStudy selects a study that has terms, and returns its overview.
+func (client *Client) SelectGovernedStudy(ctx context.Context, name string) (*governance.Overview, error) {
+	if name == membership.FoundingStudyName {
+		return nil, fmt.Errorf("study %q belongs to the whole consortium, and has no terms or lead; use "+
+			"'fedledger governance show' and 'propose'", name)
+	}
+	if err := client.SelectStudy(ctx, name); err != nil {
+		return nil, err
+	}
+	return client.GetOverview(ctx)
+}
+
 // GetStudyID returns the selected study, which is 0 until SelectStudy.
 func (client *Client) GetStudyID() membership.StudyID { return client.study }
+
+// GetStudyName returns the name of the selected study.
+func (client *Client) GetStudyName() string {
+	return cmp.Or(client.studyName, membership.FoundingStudyName)
+}
 
 // SubmitConsent completes consent for the terms of study, signs it and waits until the ledger has executed it.
 func (client *Client) SubmitConsent(

@@ -25,6 +25,8 @@ var ErrLogOnly = errors.New("the response has no opening, as for an auditor that
 type Client struct {
 	endpoint *Endpoint
 	trust    *submission.Trust
+	// study is set by SelectStudy.
+	study membership.StudyID
 }
 
 // New returns a client of the validator with serverKey at address, which need not be a founder. It connects on
@@ -99,7 +101,7 @@ func (client *Client) GetResult(ctx context.Context, round uint64) (*auditlog.Ro
 
 // GetArtifact returns the model or aggregate that has digest.
 func (client *Client) GetArtifact(ctx context.Context, digest wire.Digest) ([]byte, error) {
-	response, err := client.Call(ctx, protocol.Request{Operation: protocol.GetArtifact, Digest: &digest})
+	response, err := client.Call(ctx, protocol.Request{Operation: protocol.GetArtifact, Digest: &digest, Study: client.study})
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ func (client *Client) ListModels(ctx context.Context) ([]protocol.ListedModel, e
 	// No snapshot holds more, so this ends only the pages of a faulty validator.
 	const maxModelCount = 1 << 18
 	var models []protocol.ListedModel
-	request := protocol.Request{Operation: protocol.ListModels}
+	request := protocol.Request{Operation: protocol.ListModels, Study: client.study}
 	for len(models) <= maxModelCount {
 		response, err := client.Call(ctx, request)
 		if err != nil {
@@ -43,17 +43,14 @@ func (client *Client) GetOpeningEntry(ctx context.Context, request protocol.Requ
 	return auditlog.VerifyEntry[auditlog.RoundOpen](client.trust.GetVerifier(), *response.Proof, auditlog.TypeRoundOpen)
 }
 
-// GetOpeningModelDigest returns the certified digest of the global model with which an ended round opened.
-func (client *Client) GetOpeningModelDigest(ctx context.Context, round uint64) (wire.Digest, error) {
+// GetEndedOpeningEntry returns the certified entry with which an ended round opened.
+func (client *Client) GetEndedOpeningEntry(ctx context.Context, round uint64) (*auditlog.RoundOpen, error) {
 	request := protocol.Request{Operation: protocol.GetOpening, Round: round, IsRoundEnded: true}
 	entry, err := client.GetOpeningEntry(ctx, request)
-	if err != nil {
-		return wire.Digest{}, err
+	if err == nil && entry.Round != round {
+		return nil, fmt.Errorf("the opening is of round %d, expected %d", entry.Round, round)
 	}
-	if entry.Round != round {
-		return wire.Digest{}, fmt.Errorf("the opening is of round %d, expected %d", entry.Round, round)
-	}
-	return entry.ModelDigest, nil
+	return entry, err
 }
 
 // GetModel returns the verified file of the retained model that has digest.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -27,11 +27,12 @@ type modelReplacement struct {
 	IsKindUnknown bool `json:"kind_unknown,omitempty"`
 }
 
-// newModelReplacement describes the model that a proposal has set at the end of round. It returns nil if none has.
-func newModelReplacement(closed []governance.Proposal, round uint64, hasModelChanged bool) *modelReplacement {
+// newModelReplacement describes the model that has replaced that of result, or returns nil.
+func newModelReplacement(closed []governance.Proposal, result *roundResult, hasModelChanged bool) *modelReplacement {
 	for _, proposal := range slices.Backward(closed) {
 		change := &proposal.Change
-		if proposal.Round == round && proposal.Outcome == auditlog.OutcomeApplied && change.ReplacesModel() {
+		if proposal.Round == result.Round && proposal.Outcome == auditlog.OutcomeApplied && change.ReplacesModel() &&
+			change.Study == result.Study {
 			return &modelReplacement{IsRollback: change.Kind == governance.RollBack, RestoredRound: change.Round}
 		}
 	}
@@ -48,10 +49,9 @@ func wasModelReplaced(models []protocol.RetainedModel, round uint64) bool {
 	})
 }
 
-func newEvaluationState(inspection *core.Inspection) evaluationState {
-	summary := inspection.Evaluation
+func newEvaluationState(settings *membership.Settings, summary protocol.EvaluationSummary) evaluationState {
 	state := evaluationState{MetricNames: []string{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
-	for index, metric := range inspection.Membership.Settings.ListMetrics() {
+	for index, metric := range settings.ListMetrics() {
 		if index == 0 {
 			state.BestValue = metric.ComputeValue(summary.BestScore)
 		}
@@ -80,6 +80,17 @@ func (sink metricSink) addEvaluationMetrics(state evaluationState, results []rou
 	if len(state.MetricNames) == 0 {
 		return
 	}
+	for name, value := range listLatestValues(results) {
+		sink.addLabeledGauge("model_metric", "Latest aggregated value of a metric.", "metric", name, value)
+	}
+	sink.addGauge("model_lasting_drop", "1 if the first metric has stayed well short of its best value.",
+		convertBool(state.HasLastingDrop))
+	sink.addGauge("model_unevaluated_rounds", "Published rounds, of the last 144, since the first metric had a value.",
+		float64(countUnevaluatedRounds(state.MetricNames, results)))
+}
+
+// listLatestValues returns the last value of each metric in results, by name.
+func listLatestValues(results []roundResult) map[string]float64 {
 	latestValues := map[string]float64{}
 	for _, result := range results {
 		if result.Evaluation == nil {
@@ -89,11 +100,5 @@ func (sink metricSink) addEvaluationMetrics(state evaluationState, results []rou
 			latestValues[metric.Name] = metric.Value.GetValue()
 		}
 	}
-	for name, value := range latestValues {
-		sink.addLabeledGauge("model_metric", "Latest aggregated value of a metric.", "metric", name, value)
-	}
-	sink.addGauge("model_lasting_drop", "1 if the first metric has stayed well short of its best value.",
-		convertBool(state.HasLastingDrop))
-	sink.addGauge("model_unevaluated_rounds", "Published rounds, of the last 144, since the first metric had a value.",
-		float64(countUnevaluatedRounds(state.MetricNames, results)))
+	return latestValues
 }

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/statistics"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -24,20 +25,21 @@ const (
 
 // roundResult is the part of a round_result entry that the page shows.
 type roundResult struct {
-	Round             uint64    `json:"round"`
-	Outcome           string    `json:"outcome"`
-	ContributionCount int       `json:"contribution_count"`
-	DropoutCount      int       `json:"dropout_count"`
-	AbortReason       string    `json:"abort_reason,omitempty"`
-	Time              time.Time `json:"time"`
-	AggregateNorm     uint64    `json:"aggregate_norm"`
-	NormBudget        uint64    `json:"norm_budget"`
-	IsSkipped         bool      `json:"skipped"`
-	IsInvestigated    bool      `json:"investigated"`
-	IsRepeated        bool      `json:"repeated"`
-	ClippedCount      int       `json:"clipped_count"`
-	WeightCappedCount int       `json:"weight_capped_count"`
-	WeightRaisedCount int       `json:"weight_raised_count"`
+	Round             uint64             `json:"round"`
+	Study             membership.StudyID `json:"study,omitempty"`
+	Outcome           string             `json:"outcome"`
+	ContributionCount int                `json:"contribution_count"`
+	DropoutCount      int                `json:"dropout_count"`
+	AbortReason       string             `json:"abort_reason,omitempty"`
+	Time              time.Time          `json:"time"`
+	AggregateNorm     uint64             `json:"aggregate_norm"`
+	NormBudget        uint64             `json:"norm_budget"`
+	IsSkipped         bool               `json:"skipped"`
+	IsInvestigated    bool               `json:"investigated"`
+	IsRepeated        bool               `json:"repeated"`
+	ClippedCount      int                `json:"clipped_count"`
+	WeightCappedCount int                `json:"weight_capped_count"`
+	WeightRaisedCount int                `json:"weight_raised_count"`
 	// IsIdle is that of statistics.Participation.
 	IsIdle bool `json:"idle"`
 
@@ -125,16 +127,12 @@ func (history *history) summarizeRounds(inspection *core.Inspection) recentRound
 	for _, summary := range summaries {
 		findings = append(findings, summary.findings...)
 	}
+	nextModels := listNextModels(inspection, summaries)
 	for index, summary := range slices.Backward(summaries) {
 		result := summary.result
-		nextModel := result.ModelDigest
-		if index > 0 {
-			nextModel = summaries[index-1].openingModel
-		} else if len(inspection.Models) > 0 {
-			nextModel = inspection.Models[len(inspection.Models)-1].Digest
-		}
-		hasModelChanged := nextModel != result.ModelDigest || wasModelReplaced(inspection.Models, result.Round)
-		result.Replacement = newModelReplacement(inspection.ClosedProposals, result.Round, hasModelChanged)
+		hasModelChanged := nextModels[index] != result.ModelDigest ||
+			result.Study == inspection.Membership.GetID() && wasModelReplaced(inspection.Models, result.Round)
+		result.Replacement = newModelReplacement(inspection.ClosedProposals, &result, hasModelChanged)
 		participation := findParticipation(inspection, result.Round)
 		result.IsIdle = participation != nil && participation.IsIdle ||
 			round.HasEndedForChange(result.AbortReason)
@@ -144,6 +142,29 @@ func (history *history) summarizeRounds(inspection *core.Inspection) recentRound
 		}
 	}
 	return recentRounds{results, credits, findings}
+}
+
+// listNextModels returns, for each of summaries, the model with which its study went on. Where that is unknown, it is
+// the round's result.
+func listNextModels(inspection *core.Inspection, summaries []*roundSummary) (digests []wire.Digest) {
+	modelsByStudy := map[membership.StudyID]wire.Digest{}
+	if inspection.Snapshot != nil {
+		for _, study := range inspection.Snapshot.ListStudies() {
+			modelsByStudy[study.Membership.GetID()] = study.Model
+		}
+	}
+	if count := len(inspection.Models); count > 0 {
+		modelsByStudy[inspection.Membership.GetID()] = inspection.Models[count-1].Digest
+	}
+	for _, summary := range summaries {
+		digest, isKnown := modelsByStudy[summary.result.Study]
+		if !isKnown {
+			digest = summary.result.ModelDigest
+		}
+		digests = append(digests, digest)
+		modelsByStudy[summary.result.Study] = summary.openingModel
+	}
+	return digests
 }
 
 // loadSummaries returns the summaries from lastRound backwards, up to a gap in the log or either limit.

@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -72,18 +73,21 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addLedgerMetrics(collector.Status)
 	sink.addResourceMetrics(collector.Status)
 	sink.addTaskMetrics(collector.Status.FailingTasks)
-	sink.addRoundMetrics(collector.Inspection)
+	sink.addRoundMetrics(collector.observation)
 	sink.addLastRoundMetrics(trimIdleRounds(collector.Status.Rounds, collector.Results))
 	sink.addSeriesMetrics(collector.observation)
 	sink.addNormMetrics(collector.Inspection, collector.Results)
-	sink.addEvaluationMetrics(newEvaluationState(collector.Inspection), collector.Results)
 	if !collector.Status.IsLightGateway {
 		sink.addFindingMetrics(collector.recentRounds)
 	}
 	sink.addOwnHospitalMetrics(collector.own)
-	sink.addGauge("own_privacy_obstacle", "1 if the privacy policy keeps this hospital's workstations out of rounds.",
-		convertBool(collector.Status.PrivacyObstacle != ""))
-	sink.addBudgetMetrics(collector.Status.PrivacyBudget, collector.Membership.Settings.GetDelta())
+	for _, study := range collector.studies {
+		if study.ID == 0 {
+			sink.addFoundingStudyMetrics(study, collector.hasSeveralStudies())
+		} else {
+			sink.addStudyMetrics(study)
+		}
+	}
 	sink.addLabeledGauge("build_info", "1, with the program's version.", "version", GetProgramVersion(), 1)
 	sink.addGauge("missing_log_entries", "Entries that the validator lacks and fetches from its peers.",
 		float64(collector.Log.CountMissing()))
@@ -147,20 +151,20 @@ func (sink metricSink) addLedgerMetrics(status *protocol.Status) {
 		float64(status.EgressBytes), nil)
 }
 
-func (sink metricSink) addRoundMetrics(inspection *core.Inspection) {
-	status := inspection.Status
+func (sink metricSink) addRoundMetrics(observed *observation) {
+	status := observed.Status
 	round := status.Rounds[len(status.Rounds)-1]
 	sink.addGauge("round", "Number of the round in progress.", float64(status.Round))
 	sink.addGauge("paused", "1 if the consortium has paused training.",
-		convertBool(inspection.Membership.IsTrainingPaused()))
+		convertBool(observed.IsPaused()))
 	for phase := protocol.PhaseCheckIn; phase <= protocol.PhaseRecovery; phase++ {
 		sink.addLabeledGauge("round_phase", "1 for the phase of the round in progress.", "phase", phase.String(),
 			convertBool(phase == status.Phase))
 	}
 	sink.addGauge("round_age_seconds", "Time since this process saw the round open.",
 		status.Time.Sub(round.OpenedAt).Seconds())
-	sink.addGauge("round_schedule_seconds", "Sum of round_period, both timeouts and the longest bounds after them.",
-		computeRoundSchedule(inspection.Membership).Seconds())
+	sink.addGauge("round_schedule_seconds", "Time until the round is due, both timeouts and the longest bounds.",
+		observed.computeRoundSchedule().Seconds())
 	for state, count := range map[string]int{
 		"eligible": round.EligibleCount, "checked_in": round.RosterCount, "credited": round.CreditedCount,
 	} {
@@ -171,8 +175,6 @@ func (sink metricSink) addRoundMetrics(inspection *core.Inspection) {
 
 // addSeriesMetrics counts the latest consecutive rounds with a condition. Idle rounds do not count.
 func (sink metricSink) addSeriesMetrics(observed *observation) {
-	sink.addGauge("consecutive_unpublished_rounds", "Latest consecutive rounds that aborted or failed.",
-		float64(countLatest(observed.listTrainingResults(), isUnpublished)))
 	rounds := observed.listTrainingRounds()
 	sink.addGauge("consecutive_low_participation_rounds", "Latest consecutive rounds with under 80% credited.",
 		float64(countLatest(rounds, hasLowParticipation)))
@@ -236,14 +238,28 @@ func (sink metricSink) addLastRoundMetrics(rounds []protocol.RoundStatistics) {
 	}
 }
 
-// addBudgetMetrics states no bound if budget is nil.
-func (sink metricSink) addBudgetMetrics(budget *differential.Budget, delta float64) {
-	epsilon := math.Inf(1)
-	roundCount := math.Inf(1)
-	if budget != nil {
-		epsilon = differential.FormatEpsilon(budget.SpentRho, delta)
-		roundCount = float64(budget.CountRemainingRounds())
+// addFoundingStudyMetrics adds those of study 0, which have no label.
+func (sink metricSink) addFoundingStudyMetrics(study *studyObservation, hasSeveralStudies bool) {
+	unpublishedCount := study.UnpublishedCount
+	// While other studies run, fedledger_paused does not silence the alerts about this one.
+	if hasSeveralStudies && study.State != governance.StudyActive {
+		unpublishedCount = 0
+	} else {
+		sink.addEvaluationMetrics(study.Evaluation, study.results)
 	}
+	sink.addGauge("consecutive_unpublished_rounds", "Latest consecutive rounds that aborted or failed.",
+		float64(unpublishedCount))
+	sink.addGauge("own_privacy_obstacle", "1 if the privacy policy keeps this hospital's workstations out of rounds.",
+		convertBool(study.obstacle != ""))
+	epsilon, roundCount := measureBudget(study.Budget, study.members.Settings.GetDelta())
 	sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise; +Inf under another policy.", epsilon)
 	sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.", roundCount)
+}
+
+// measureBudget states no bound if budget is nil.
+func measureBudget(budget *differential.Budget, delta float64) (spentEpsilon, remainingRoundCount float64) {
+	if budget == nil {
+		return math.Inf(1), math.Inf(1)
+	}
+	return differential.FormatEpsilon(budget.SpentRho, delta), float64(budget.CountRemainingRounds())
 }

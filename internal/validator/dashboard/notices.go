@@ -25,12 +25,14 @@ var conditions = []struct {
 }{
 	{(*noticeList).addReadiness, false},
 	{(*noticeList).addVerdicts, true},
+	{forEachStudy((*noticeList).addPrivacy), true},
 	{(*noticeList).addCurrentRound, true},
-	{(*noticeList).addEndedRounds, true},
-	{(*noticeList).addModelQuality, true},
+	{forEachStudy((*noticeList).addEndedRounds), true},
+	{forEachStudy((*noticeList).addModelQuality), true},
 	{(*noticeList).addQuorum, true},
 	{(*noticeList).addVersionMismatch, false},
 	{(*noticeList).addOwnHospital, true},
+	{(*noticeList).addStudyParticipation, true},
 	{(*noticeList).addResources, false},
 	{(*noticeList).addStandby, true},
 	{(*noticeList).addParticipation, true},
@@ -43,7 +45,8 @@ var conditions = []struct {
 type observation struct {
 	*core.Inspection
 	recentRounds
-	own ownHospital
+	own     ownHospital
+	studies []*studyObservation
 	// availableDiskBytes and totalDiskBytes are 0 if the data directory cannot be measured.
 	availableDiskBytes, totalDiskBytes uint64
 }
@@ -53,6 +56,7 @@ func (handler *handler) newObservation(inspection *core.Inspection) *observation
 		Inspection: inspection, recentRounds: handler.history.summarizeRounds(inspection),
 		own: summarizeOwnHospital(inspection),
 	}
+	observed.studies = listStudies(inspection, observed.Results)
 	if availableBytes, totalBytes, err := store.MeasureSpace(handler.DataDirectory); err == nil {
 		observed.availableDiskBytes = availableBytes
 		observed.totalDiskBytes = totalBytes

@@ -28,7 +28,7 @@ type ownHospital struct {
 	CreditFirstRound uint64         `json:"credit_first_round"`
 	// Workstations has those that lose the most first, and no revoked ones.
 	Workstations []ownWorkstation `json:"workstations"`
-	// Proposals holds the open ones that lack both a quorum and this hospital's approval.
+	// Proposals holds the open ones that lack both a quorum and this hospital's approval or rejection.
 	Proposals []awaitingProposal `json:"proposals"`
 }
 
@@ -109,7 +109,8 @@ func summarizeOwnHospital(inspection *core.Inspection) ownHospital {
 	for _, proposal := range inspection.OpenProposals {
 		isUndecided := len(proposal.Approvers) < inspection.Status.Quorum &&
 			inspection.Status.Time.Before(proposal.GetExpiry())
-		if isUndecided && proposal.Outcome == "" && !slices.Contains(proposal.Approvers, name) {
+		if isUndecided && proposal.Outcome == "" && !slices.Contains(proposal.Approvers, name) &&
+			!slices.Contains(proposal.Rejecters, name) {
 			own.Proposals = append(own.Proposals, awaitingProposal{
 				proposal.ID, proposal.Proposer, proposal.Change.String(), len(proposal.Approvers), proposal.GetExpiry(),
 			})
@@ -124,8 +125,13 @@ func summarizeWorkstation(inspection *core.Inspection, rounds []statistics.Parti
 	summary := ownWorkstation{
 		Name: inspection.Membership.Workstations[id].Name, CurrentState: stateNames[current.GetState(id)],
 	}
+	hasSeveralStudies := slices.ContainsFunc(rounds, func(ended statistics.Participation) bool { return ended.Study != 0 })
 	for _, ended := range rounds {
 		state := ended.GetState(id)
+		// A round of a study without the workstation says nothing about it.
+		if state == statistics.StateNotEnrolled && hasSeveralStudies {
+			continue
+		}
 		if state == statistics.StateCredited || state == statistics.StateNotEnrolled {
 			summary.ConsecutiveLostCount = 0
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/statistics"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -27,26 +28,32 @@ const (
 const skipWindowRoundCount = 6
 
 // computeRoundSchedule returns the age at which a round has passed all its deadlines.
-func computeRoundSchedule(members *membership.Membership) time.Duration {
-	return time.Duration(members.Settings.RoundPeriod) + members.ComputeRoundSchedule()
+func (observed *observation) computeRoundSchedule() time.Duration {
+	members := observed.Membership
+	return max(time.Duration(members.Settings.RoundPeriod), observed.computeDueDelay()) + members.ComputeRoundSchedule()
 }
 
 // lowBudgetRoundCount is the number of remaining rounds from which the privacy budget is a warning, as in alerts.yml.
 const lowBudgetRoundCount = 10
 
-func (notices *noticeList) addCurrentRound(observed *observation) {
-	if budget := observed.Status.PrivacyBudget; budget != nil {
+func (notices *noticeList) addPrivacy(study *studyObservation) {
+	if budget := study.Budget; budget != nil {
 		severity := severityInfo
 		if budget.CountRemainingRounds() <= lowBudgetRoundCount {
 			severity = severityWarning
 		}
-		notices.addNotice(severity, "Privacy budget", "%s.", budget.Describe(observed.Membership.Settings.GetDelta()))
+		notices.addNotice(severity, "Privacy budget", "%s.", budget.Describe(study.members.Settings.GetDelta()))
 	}
-	if obstacle := observed.Status.PrivacyObstacle; obstacle != "" {
-		notices.addNotice(severityCritical, "Privacy policy", "%s.", obstacle)
+	if study.obstacle != "" {
+		notices.addNotice(severityCritical, "Privacy policy", "%s.", study.obstacle)
+	}
+}
+
+func (notices *noticeList) addCurrentRound(observed *observation) {
+	if observed.Status.PrivacyObstacle != "" || observed.IsForeignRound {
 		return
 	}
-	if observed.Membership.IsTrainingPaused() {
+	if observed.IsPaused() {
 		notices.addNotice(severityInfo, "Paused", "the consortium has paused training. One empty round ends each hour.")
 		return
 	}
@@ -68,10 +75,10 @@ func (notices *noticeList) addCurrentRound(observed *observation) {
 			"every round aborts until more hospitals enroll workstations, accept the privacy policy or are resumed.")
 	// A light gateway counts only its own hospital, but another's check-in starts the deadline.
 	case status.Phase == protocol.PhaseCheckIn && round.RosterCount == 0 && observed.Deadline.IsZero() &&
-		age > time.Duration(settings.CheckInTimeout+settings.GracePeriod):
+		age > observed.computeDueDelay()+time.Duration(settings.CheckInTimeout+settings.GracePeriod):
 		notices.addNotice(severityCritical, "No check-ins",
 			"no workstation has checked in for round %d, which waits until one does.", status.Round)
-	case age > computeRoundSchedule(observed.Membership):
+	case age > observed.computeRoundSchedule():
 		notices.addNotice(severityCritical, "Round overdue", "round %d has passed all its deadlines in phase %v.",
 			status.Round, status.Phase)
 	}
@@ -85,16 +92,11 @@ func countLatest[T any](items []T, isCounted func(T) bool) (count int) {
 	return count
 }
 
-// listTrainingResults omits idle and repeated rounds, which neither extend nor end a series.
-func (observed *observation) listTrainingResults() []roundResult {
-	return slices.DeleteFunc(slices.Clone(observed.Results), roundResult.isInconclusive)
-}
-
 func isUnpublished(result roundResult) bool { return result.Outcome != auditlog.OutcomePublished }
 
-func (notices *noticeList) addEndedRounds(observed *observation) {
-	results := observed.listTrainingResults()
-	if observed.Membership.IsTrainingPaused() || len(results) == 0 {
+func (notices *noticeList) addEndedRounds(study *studyObservation) {
+	results := study.listTrainingResults()
+	if study.State != governance.StudyActive || len(results) == 0 {
 		return
 	}
 	last := results[len(results)-1]
@@ -142,16 +144,16 @@ func (notices *noticeList) addVerdicts(observed *observation) {
 	}
 }
 
-func (notices *noticeList) addModelQuality(observed *observation) {
-	if observed.Membership.IsTrainingPaused() {
+func (notices *noticeList) addModelQuality(study *studyObservation) {
+	if study.members.IsTrainingPaused() {
 		return
 	}
-	if observed.Evaluation.HasLastingDrop() {
+	if study.Evaluation.HasLastingDrop {
 		notices.addNotice(severityWarning, "Model degraded", "its first metric stays short of that of round %d.",
-			observed.Evaluation.BestRound)
+			study.Evaluation.Summary.BestRound)
 	}
-	names := newEvaluationState(observed.Inspection).MetricNames
-	if count := countUnevaluatedRounds(names, observed.Results); count >= minUnevaluatedCount {
+	names := study.Evaluation.MetricNames
+	if count := countUnevaluatedRounds(names, study.results); count >= minUnevaluatedCount {
 		notices.addNotice(severityWarning, "Not evaluated",
 			"the metric %q has had no value for %d published rounds.", names[0], count)
 	}
@@ -171,7 +173,7 @@ func hasLowParticipation(ended statistics.Participation) bool {
 }
 
 func (notices *noticeList) addParticipation(observed *observation) {
-	if observed.Membership.IsTrainingPaused() {
+	if observed.IsPaused() {
 		return
 	}
 	// A light gateway knows only its own hospital's workstations, which have their own notices.
@@ -205,7 +207,7 @@ func (notices *noticeList) addOwnHospital(observed *observation) {
 	switch {
 	case own.IsSuspended:
 		notices.addNotice(severityCritical, "Suspended", "this hospital earns nothing until a quorum resumes it.")
-	case observed.Membership.IsTrainingPaused() || len(own.Workstations) == 0:
+	case observed.IsPaused() || len(own.Workstations) == 0:
 	case countLosing(minHospitalLostCount) == len(own.Workstations):
 		notices.addNotice(severityCritical, "No credit", "this hospital has earned nothing in the last %d rounds.",
 			own.Workstations[len(own.Workstations)-1].ConsecutiveLostCount)

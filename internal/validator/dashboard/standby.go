@@ -29,7 +29,7 @@ func summarizeStandby(inspection *core.Inspection) *ownStandby {
 		if count := participation.StandbyCreditCounts[status.Hospital]; count > 0 {
 			standby.ServedRound = participation.Round
 			standby.ServedCount = count
-			standby.IsServing = participation.Round+1 >= status.Round && !inspection.Membership.IsTrainingPaused()
+			standby.IsServing = participation.Round+1 >= status.Round && !inspection.IsPaused()
 		}
 	}
 	return standby

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -24,9 +26,12 @@ type state struct {
 	NormLimit      float64          `json:"norm_limit"`
 	MaskLayerCount int              `json:"mask_layer_count"`
 	recentRounds
-	Evaluation         evaluationState `json:"evaluation"`
-	Own                ownHospital     `json:"own"`
-	SuspendedHospitals []string        `json:"suspended_hospitals"`
+	// Studies is empty unless the process knows several. Evaluation is that of SelectedStudy.
+	Studies            []*studyObservation `json:"studies,omitempty"`
+	SelectedStudy      membership.StudyID  `json:"selected_study,omitempty"`
+	Evaluation         evaluationState     `json:"evaluation"`
+	Own                ownHospital         `json:"own"`
+	SuspendedHospitals []string            `json:"suspended_hospitals"`
 	// Missing describes the round in the query, or by default the latest that was not idle.
 	Missing          missingWorkstations   `json:"missing"`
 	RepeatedDropouts []repeatedDropout     `json:"repeated_dropouts"`
@@ -49,7 +54,7 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		status := inspection.Status
 		observed := handler.newObservation(inspection)
 		body := state{
-			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.Membership.IsTrainingPaused(),
+			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.IsPaused(),
 			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
 			MaskLayerCount: inspection.Membership.Settings.GetMaskLayerCount(),
 			Version:        GetProgramVersion(), Own: observed.own, SuspendedHospitals: []string{},
@@ -59,7 +64,12 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 				body.SuspendedHospitals = append(body.SuspendedHospitals, hospital.Name)
 			}
 		}
-		body.Evaluation = newEvaluationState(inspection)
+		selected := selectStudy(request.URL.Query().Get("study"), observed.studies)
+		body.SelectedStudy = selected.ID
+		body.Evaluation = selected.Evaluation
+		if len(observed.studies) > 1 {
+			body.Studies = observed.studies
+		}
 		body.recentRounds = observed.recentRounds
 		body.Notices = listNotices(observed)
 		body.Missing = listMissing(inspection, selectRound(request.URL.Query().Get("round"), body.Results))
@@ -69,6 +79,17 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		body.TolerableFailureCount = countTolerableFailures(status)
 		return newJSONResponse(body)
 	})
+}
+
+// selectStudy returns the study with name, or else the first that the hospital trains with metrics, or else the first.
+func selectStudy(name string, studies []*studyObservation) *studyObservation {
+	index := slices.IndexFunc(studies, func(study *studyObservation) bool { return study.Name == name })
+	if index < 0 {
+		index = slices.IndexFunc(studies, func(study *studyObservation) bool {
+			return study.isWatched() && study.State == governance.StudyActive && len(study.Evaluation.MetricNames) > 0
+		})
+	}
+	return studies[max(0, index)]
 }
 
 // selectRound returns the round in query if results has it, and otherwise the latest that was not idle, or 0.

@@ -2,6 +2,7 @@
 
 import { createElement, getElement, setContent } from "./elements.js";
 import { chooseTickStep, createShape } from "./plot.js";
+import { getStudyName } from "./studies.js";
 
 const margin = { top: 10, right: 16, bottom: 20, left: 56 };
 const minLabelWidthPixels = 56;
@@ -93,7 +94,10 @@ function describeSummary(state) {
   return hasLastingDrop ? `${best} Lasting drop: for ${summary.drop_round_count} evaluations, ${name} has been well short of it.` : best;
 }
 
-export function renderEvaluation(state) {
+export function renderEvaluation(ledgerState) {
+  const id = ledgerState.selected_study;
+  const state = { ...ledgerState, results: ledgerState.results.filter((result) => result.study === id) };
+  setContent("evaluation-title", state.studies || id ? `Model quality of ${getStudyName(state, id)}` : "Model quality");
   const names = state.evaluation.metric_names;
   getElement("evaluation").hidden = names.length === 0;
   getElement("evaluation-note").className = state.evaluation.lasting_drop ? "drop" : "muted";

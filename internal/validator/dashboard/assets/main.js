@@ -8,11 +8,12 @@ import { renderCredits, renderHeader, renderNotices, renderPlots, renderRound, r
 import { clearReceipt, lookUpReceipt } from "./receipt.js";
 import { LatestRequest } from "./request.js";
 import { renderMissing, renderPastRounds, renderRepeatedDropouts } from "./rounds.js";
+import { renderStudies } from "./studies.js";
 import { renderWaits } from "./waits.js";
 
 const pollIntervalMillis = 1000;
 const renderers = [
-  renderHeader, renderRound, renderValidators, renderProposals, renderOwnHospital, renderMissing, renderPastRounds,
+  renderHeader, renderRound, renderValidators, renderProposals, renderStudies, renderOwnHospital, renderMissing, renderPastRounds,
   renderResources, renderRepeatedDropouts, renderWaits, renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits,
 ];
 
@@ -21,6 +22,7 @@ let pollTimer;
 let updatedAt;
 // An empty value selects the latest round.
 let selectedRound = "";
+let selectedStudy = "";
 
 function markStale(severity, label, cause) {
   const time = updatedAt?.toISOString().slice(0, 19).replace("T", " ");
@@ -36,7 +38,7 @@ async function pollState() {
     markStale("idle", "Outdated", "a hidden tab does not refresh");
     return;
   }
-  const response = await stateRequest.send(`api/state?round=${selectedRound}`);
+  const response = await stateRequest.send(`api/state?round=${selectedRound}&study=${selectedStudy}`);
   if (!response) return;
   pollTimer = setTimeout(pollState, pollIntervalMillis);
   if (response.status !== 200) {
@@ -65,6 +67,11 @@ function selectRound(event) {
   pollState();
 }
 
+function selectStudy(event) {
+  selectedStudy = event.target.dataset.study ?? selectedStudy;
+  pollState();
+}
+
 function moveSelection(event) {
   const buttons = [...event.currentTarget.querySelectorAll("button")];
   const index = buttons.indexOf(event.target);
@@ -77,6 +84,7 @@ function moveSelection(event) {
 }
 
 document.addEventListener("click", selectRound);
+getElement("studies").addEventListener("click", selectStudy);
 getElement("rounds").addEventListener("keydown", moveSelection);
 getElement("credit-filter").addEventListener("input", pollState);
 document.addEventListener("visibilitychange", pollState);

@@ -45,7 +45,7 @@ export function renderRound({ status, deadline, paused, results }) {
   for (const { subject, done_bytes, total_bytes } of status.transfers ?? []) {
     notes.push(`${subject}: ${(done_bytes / 1e6).toFixed(1)} of ${(total_bytes / 1e6).toFixed(1)} MB`);
   }
-  setContent("round", status.round === 0 ? "No round yet" : `Round ${status.round}`);
+  setContent("round", status.round === 0 ? "No round yet" : `Round ${status.round}${status.study ? ` · ${status.study}` : ""}`);
   setContent("round-note", notes.join(" · "));
   const phases = [
     { name: "check_in", label: "Check-in", start: round.opened_at, end: round.roster_at, count: round.roster_count, total: round.eligible_count, noun: "checked in" },

@@ -5,6 +5,7 @@ import {
   getElement, setContent, setTable,
 } from "./elements.js";
 import { describeReplacement, formatMetric } from "./evaluation.js";
+import { getStudyName } from "./studies.js";
 import { describeWaits } from "./waits.js";
 
 export const lossLabels = {
@@ -61,6 +62,7 @@ export function renderPastRounds(state) {
     budget ? `${formatCount(Number((100 * norm / budget).toPrecision(3)))}%` : "";
   setTable("rounds", results.toReversed(), [
     ["Round", createSelector],
+    ...(results.some((result) => result.study) ? [["Study", (result) => getStudyName(state, result.study), "name"]] : []),
     ["Closed (UTC)", (result) => formatTime(result.time), "nowrap"],
     ["Outcome", (result) => createTag(getOutcome(result), getOutcome(result))],
     ["Credited", (result) => formatCount(result.contribution_count), "number"],
