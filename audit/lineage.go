@@ -65,8 +65,8 @@ type Contributor struct {
 	SampleCount       uint64 `json:"samples"`
 }
 
-// TraceLineage verifies the whole log in directory, and returns the lineage of modelFile, a safetensors file. If several
-// steps have given the same model, the lineage ends with the first.
+// TraceLineage verifies the whole log in directory, and returns the lineage of modelFile, a safetensors file. If
+// several steps have given the same model, the lineage ends with the first.
 func TraceLineage(ctx context.Context, genesis *Genesis, directory string, modelFile []byte) (*Lineage, error) {
 	manifest, err := model.InferManifest(modelFile, model.InferOptions{})
 	if err != nil {
@@ -81,7 +81,8 @@ func TraceLineage(ctx context.Context, genesis *Genesis, directory string, model
 		current:    map[membership.StudyID]*modelNode{},
 		firstNodes: map[wire.Digest]*modelNode{}, nodes: map[modelKey]*modelNode{}, pending: contributorSums{},
 	}
-	graph.addReplacement(0, membership.FoundingStudyName, modelReplacement{Model: modelKey{Digest: genesis.parsed.Model}})
+	founding := modelReplacement{Model: modelKey{Digest: genesis.parsed.Model}}
+	graph.addReplacement(0, membership.FoundingStudyName, founding)
 	lineage := &Lineage{}
 	err = replayDirectory(ctx, genesis, directory, graph.visitEntry, func(replay *replay) error {
 		digest := wire.HashBytes(canonical)

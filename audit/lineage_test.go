@@ -45,8 +45,8 @@ func TestLineageFollowsRollbacksAndConfigurations(t *testing.T) {
 	expected := []LineageStep{
 		{Kind: StepInitial, Study: "default", Rounds: []uint64{0}, ModelDigest: digests[0].String()},
 		{
-			Kind: StepTrained, Study: "default", Rounds: []uint64{1, 3}, ModelDigest: digests[2].String(), Privacy: "exact",
-			Configuration: map[string]string{"rate": "1"},
+			Kind: StepTrained, Study: "default", Rounds: []uint64{1, 3}, ModelDigest: digests[2].String(),
+			Privacy: "exact", Configuration: map[string]string{"rate": "1"},
 			Contributors: []Contributor{
 				{Hospital: "hospital-0", ContributionCount: 3, SampleCount: 300},
 				{Hospital: "hospital-1", ContributionCount: 1, SampleCount: 100},
@@ -55,9 +55,9 @@ func TestLineageFollowsRollbacksAndConfigurations(t *testing.T) {
 		},
 		{Kind: StepRestored, Study: "default", Rounds: []uint64{5}, ModelDigest: digests[2].String()},
 		{
-			Kind: StepTrained, Study: "default", Rounds: []uint64{6}, ModelDigest: digests[5].String(), Privacy: "exact",
-			Configuration: map[string]string{"rate": "2"},
-			Contributors:  []Contributor{{Hospital: "hospital-1", ContributionCount: 1, SampleCount: 100}},
+			Kind: StepTrained, Study: "default", Rounds: []uint64{6}, ModelDigest: digests[5].String(),
+			Privacy: "exact", Configuration: map[string]string{"rate": "2"},
+			Contributors: []Contributor{{Hospital: "hospital-1", ContributionCount: 1, SampleCount: 100}},
 		},
 	}
 	if !reflect.DeepEqual(lineage.Steps, expected) {

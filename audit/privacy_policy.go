@@ -33,7 +33,9 @@ func (state *ledgerState) newRoundCredits(study *studyState) roundCredits {
 		Cohort:  (&membership.Study{Settings: study.Settings, Terms: &study.Terms}).ListCohort(),
 		Weights: map[string]uint32{}, CreditCounts: map[string]int{}, RosterCounts: map[string]int{},
 	}
-	maps.DeleteFunc(credits.Consents, func(name string, _ membership.Consent) bool { return !state.hasJoined(study, name) })
+	maps.DeleteFunc(credits.Consents, func(name string, _ membership.Consent) bool {
+		return !state.hasJoined(study, name)
+	})
 	return credits
 }
 
@@ -70,7 +72,8 @@ func (credits *roundCredits) addContribution(contribution *auditlog.Contribution
 	if len(credits.Cohort) > 0 || credits.Policy.Privacy == membership.PrivacyCohort {
 		credits.Weights[contribution.Workstation] = cmp.Or(contribution.Weight, contribution.SampleCount)
 	}
-	if _, isListed := slices.BinarySearch(credits.Cohort, contribution.Workstation); !isListed && len(credits.Cohort) > 0 {
+	_, isListed := slices.BinarySearch(credits.Cohort, contribution.Workstation)
+	if !isListed && len(credits.Cohort) > 0 {
 		return fmt.Errorf("workstation %q is credited, but is not in the cohort", contribution.Workstation)
 	}
 	if credits.Policy.Privacy != membership.PrivacyDifferential {
@@ -80,7 +83,8 @@ func (credits *roundCredits) addContribution(contribution *auditlog.Contribution
 	credits.RosterCounts[hospital] = rosterCount
 	if contribution.HospitalRosterCount != rosterCount || credits.CreditCounts[hospital] > rosterCount {
 		return fmt.Errorf("credit %d of hospital %q states %d workstations on the roster, expected at least that "+
-			"many, and the same number in each", credits.CreditCounts[hospital], hospital, contribution.HospitalRosterCount)
+			"many, and the same number in each",
+			credits.CreditCounts[hospital], hospital, contribution.HospitalRosterCount)
 	}
 	return nil
 }

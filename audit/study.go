@@ -42,7 +42,9 @@ type studyState struct {
 	IsAfterFailure bool
 }
 
-func newStudyState(settings membership.Settings, configuration membership.Configuration, model wire.Digest) *studyState {
+func newStudyState(
+	settings membership.Settings, configuration membership.Configuration, model wire.Digest,
+) *studyState {
 	return &studyState{
 		Settings: settings, Configuration: configuration, Model: model,
 		FrozenWeights: map[wire.Digest]map[string]uint32{}, Consents: map[string]membership.Consent{},

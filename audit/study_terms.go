@@ -23,7 +23,8 @@ func (state *ledgerState) createStudy(change *governance.Change) error {
 		return fmt.Errorf("the name of study %q is reused", change.Plan.Name)
 	}
 	id := membership.StudyID(len(state.Studies))
-	study := newStudyState(membership.GetDefaultSettings(membership.PrivacyUndecided), change.Configuration, change.Model)
+	settings := membership.GetDefaultSettings(membership.PrivacyUndecided)
+	study := newStudyState(settings, change.Configuration, change.Model)
 	study.Approved = membership.Terms{Study: id, Plan: *change.Plan, Manifest: change.ManifestDigest}
 	state.Studies[id] = study
 	state.Replacement = modelReplacement{Model: modelKey{Study: id, Digest: change.Model}}
@@ -33,7 +34,8 @@ func (state *ledgerState) createStudy(change *governance.Change) error {
 // setPlan forgets the consents of those that plan no longer names, as the ledger does.
 func (study *studyState) setPlan(plan *membership.Plan) error {
 	if plan == nil || plan.Name != study.Approved.Name || plan.Query != nil || study.Approved.Query != nil {
-		return fmt.Errorf("the new terms of study %q are absent, have another name, or concern a query", study.getName())
+		return fmt.Errorf("the new terms of study %q are absent, have another name, or concern a query",
+			study.getName())
 	}
 	study.Approved.Plan = *plan
 	maps.DeleteFunc(study.Consents, func(name string, _ membership.Consent) bool {
@@ -91,7 +93,8 @@ func (state *ledgerState) recordConsent(record *auditlog.Consent) error {
 	consent := record.Consent
 	study := state.Studies[consent.Study]
 	if study == nil || !slices.Contains(study.Terms.Participants, record.Hospital) {
-		return fmt.Errorf("hospital %q joins or leaves study %d, whose terms do not name it", record.Hospital, consent.Study)
+		return fmt.Errorf("hospital %q joins or leaves study %d, whose terms do not name it",
+			record.Hospital, consent.Study)
 	}
 	switch previous := study.Consents[record.Hospital]; {
 	case consent.Key != state.getHospitalKey(record.Hospital) || !consent.Verify(state.Domain.Ledger):

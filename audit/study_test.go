@@ -2,6 +2,8 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -38,7 +40,8 @@ func newLungPlan() membership.Plan {
 }
 
 func newQueryPlan(name string, workstationIndexes ...int) membership.Plan {
-	plan := membership.Plan{Name: name, CollusionLimit: 1, RoundLimit: 1, Query: &membership.Query{Definition: []byte("q")}}
+	plan := membership.Plan{Name: name, CollusionLimit: 1, RoundLimit: 1}
+	plan.Query = &membership.Query{Definition: []byte("q")}
 	for _, index := range workstationIndexes {
 		plan.Participants = append(plan.Participants, getHospitalName(index%4))
 		plan.Query.Workstations = append(plan.Query.Workstations, getWorkstationName(index))
@@ -67,8 +70,10 @@ func (log *studyLog) createStudy(plan membership.Plan) *studyLog {
 	log.vote(newCreation(plan))
 	log.model = studyModel
 	log.lastRound = 0
+	log.configuration = nil
 	log.terms = membership.Terms{
-		Study: log.terms.Study + 1, Policy: membership.Policy{Privacy: membership.PrivacyExact}, Manifest: studyManifest,
+		Study: log.terms.Study + 1, Policy: membership.Policy{Privacy: membership.PrivacyExact},
+		Manifest: studyManifest,
 	}
 	return log.stateTerms(plan)
 }
@@ -174,7 +179,8 @@ func TestOnlyJoinedWorkstationsAreCredited(t *testing.T) {
 	longer := newLungPlan()
 	longer.RoundLimit = 4
 	revise := func() *studyLog {
-		return newJoinedLog().voteForStudy(governance.Change{Kind: governance.SetTerms, Plan: &longer}).stateTerms(longer)
+		return newJoinedLog().voteForStudy(governance.Change{Kind: governance.SetTerms, Plan: &longer}).
+			stateTerms(longer)
 	}
 	// during inserts a consent after the entry that is offset entries before the round's first contribution.
 	during := func(log *studyLog, offset int, consent membership.Consent) *studyLog {
@@ -195,7 +201,8 @@ func TestOnlyJoinedWorkstationsAreCredited(t *testing.T) {
 		`workstation "workstation-6"`:      newJoinedLog().consent(2, "", chosen).release(0, 1, 6),
 		"whose terms do not name it":       newJoinedLog().join(3),
 		"is not signed by the key":         newStudyLog(newLungPlan()).consent(1, "hospital-0", membership.Consent{}),
-		"sequence 2, expected more":        newJoinedLog().consent(1, "", leave).consent(1, "", membership.Consent{Sequence: 2}),
+		"sequence 2, expected more": newJoinedLog().consent(1, "", leave).
+			consent(1, "", membership.Consent{Sequence: 2}),
 		"has signed for study 0": editEntries(newJoinedLog(), func(entry *auditlog.Contribution) {
 			entry.Study = 0
 		}).release(0, 1, 2),
@@ -210,15 +217,17 @@ func TestRoundsKeepToTheTerms(t *testing.T) {
 	unapproved := newJoinedLog()
 	unapproved.terms.Study++
 	requireStudyVerdicts(t, map[string]*studyLog{
-		"valid":                      newJoinedLog().release(0, 1, 2).release(0, 1, 2).release(0, 1, 2),
-		"has had its 3 rounds":       newJoinedLog().release(0, 1, 2).release(0, 1, 2).release(0, 1, 2).release(0, 1, 2),
+		"valid": newJoinedLog().release(0, 1, 2).release(0, 1, 2).release(0, 1, 2),
+		"has had its 3 rounds": newJoinedLog().release(0, 1, 2).release(0, 1, 2).release(0, 1, 2).
+			release(0, 1, 2),
 		"the sum of 2 hospitals":     newJoinedLog().release(0, 1, 4, 5),
 		"but the approved ones are":  newJoinedLog().stateTerms(weaker),
 		`"hospital-3"],"lead"`:       newJoinedLog().voteForStudy(setTerms).release(0, 1, 2),
 		"with privacy=cohort":        newJoinedLog().voteForStudy(cohort).release(0, 1, 2),
 		"no applied change has crea": unapproved.release(0, 1, 2),
 		`"lung" is reused`:           newJoinedLog().voteForStudy(newCreation(newLungPlan())),
-		"is paused or has ended":     newJoinedLog().voteForStudy(governance.Change{Kind: governance.EndStudy}).release(0, 1, 2),
+		"is paused or has ended": newJoinedLog().voteForStudy(governance.Change{Kind: governance.EndStudy}).
+			release(0, 1, 2),
 		"its previous round 0, expected 1 and 2": editEntries(newJoinedLog().release(0, 1, 2),
 			func(entry *auditlog.RoundResult) { entry.PreviousRound = 0 }).release(0, 1, 2),
 		"has the configuration": editEntries(newJoinedLog(), func(entry *auditlog.RoundOpen) {
@@ -243,8 +252,9 @@ func TestLeadKeepsToItsAuthority(t *testing.T) {
 		`"set_settings" needs a q`:     newJoinedLog().lead(0, governance.Change{Kind: governance.SetSettings}),
 		`"roll_back" needs a q`:        newJoinedLog().lead(0, governance.Change{Kind: governance.RollBack}),
 		`"create_study" needs a q`:     newJoinedLog().lead(0, newCreation(newLungPlan())),
-		"query 2, expected at most 1":  newJoinedLog().lead(0, query).lead(0, newCreation(newQueryPlan("other", 0, 1, 2))),
-		"its query has the partici":    newJoinedLog().lead(0, newCreation(newQueryPlan("other", 0, 1, 3))),
+		"query 2, expected at most 1": newJoinedLog().lead(0, query).
+			lead(0, newCreation(newQueryPlan("other", 0, 1, 2))),
+		"its query has the partici": newJoinedLog().lead(0, newCreation(newQueryPlan("other", 0, 1, 3))),
 	})
 }
 
@@ -261,13 +271,15 @@ func TestExactQueriesCannotBeSubtracted(t *testing.T) {
 	})
 }
 
-// newDifferentialLog has one round's budget, and needs the noise of 1.5 hospitals. Each has 2 workstations on the roster.
+// newDifferentialLog has one round's budget, and needs the noise of 1.5 hospitals. Each credit states rosterCount.
 func newDifferentialLog(rosterCount int) *studyLog {
 	log := newJoinedLog().voteForStudy(governance.Change{Kind: governance.SetSettings, Settings: map[string]string{
 		"privacy": "differential", "privacy_unit": "patient", "round_rho": "1", "max_rho": "1",
 	}})
 	budget := differential.Budget{Unit: differential.Patient, RoundRho: differential.One, MaxRho: differential.One}
-	log.terms.Policy = membership.Policy{Privacy: membership.PrivacyDifferential, Unit: budget.Unit, MaxRho: budget.MaxRho}
+	log.terms.Policy = membership.Policy{
+		Privacy: membership.PrivacyDifferential, Unit: budget.Unit, MaxRho: budget.MaxRho,
+	}
 	log.edit = func(entry any) {
 		switch entry := entry.(type) {
 		case *auditlog.RoundOpen:
@@ -341,4 +353,19 @@ func TestLineageNamesTheConfigurationOfEachTask(t *testing.T) {
 		step.Study != "lung" || step.Configuration["rate"] != "0.1" || step.Contributors[1] != expected {
 		t.Errorf("the steps are %+v, expected one round of lung with rate=0.1 and %+v", lineage.Steps, expected)
 	}
+}
+
+func TestCacheKeepsTheStudies(t *testing.T) {
+	useEmptyCache(t)
+	log := newJoinedLog().configure(0, "rate", "0.1").release(0, 1, 2).createStudy(newQueryPlan("first", 1, 2, 3)).
+		join(1, 2, 3).release(1, 2, 3)
+	directory := log.writeDirectory(t)
+	requireSuccess(t, replayDirectory(t.Context(), log.genesis, directory, nil, func(replayed *replay) error {
+		replayed.getStateCache().prepareStore(replayed.tree.Frontier, replayed.state)()
+		loaded := newReplay(replayed.logDirectory)
+		if !loaded.loadState(replayed.tree.Frontier) || !reflect.DeepEqual(loaded.state, replayed.state) {
+			return fmt.Errorf("the loaded state is %+v, expected %+v", loaded.state, replayed.state)
+		}
+		return nil
+	}))
 }

@@ -66,7 +66,8 @@ socket. $FEDLEDGER_PARTITION_INDEX and $FEDLEDGER_PARTITION_COUNT tell COMMAND w
 		command.MarkFlagsMutuallyExclusive("studies", name)
 	}
 	command.Args = func(command *cobra.Command, arguments []string) error {
-		hasModelFlag := slices.ContainsFunc([]string{"output", "tensor", "training-timeout", "configuration"}, flags.Changed)
+		modelFlags := []string{"output", "tensor", "training-timeout", "configuration"}
+		hasModelFlag := slices.ContainsFunc(modelFlags, flags.Changed)
 		switch {
 		case len(arguments) > 0 && command.ArgsLenAtDash() != 0:
 			return fmt.Errorf("unexpected argument %q: the trainer's command must follow --", arguments[0])

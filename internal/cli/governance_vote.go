@@ -34,7 +34,7 @@ func addReasonFlag(command *cobra.Command) *string {
 }
 
 func newRejectCommand() *cobra.Command {
-	command := &cobra.Command{Use: "reject ID", Short: "Record that this hospital opposes a proposal; it blocks nothing"}
+	command := &cobra.Command{Use: "reject ID", Short: "Record that this hospital opposes a proposal"}
 	reason := addReasonFlag(command)
 	return configureVoteCommand(command, func(ctx context.Context, client *operator.Client, id uint64) error {
 		_, err := client.SubmitAction(ctx,

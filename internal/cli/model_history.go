@@ -37,6 +37,8 @@ type modelHistory struct {
 	BudgetSummary string               `json:"privacy_budget_summary,omitempty"`
 	// metricNames starts with those of the current settings.
 	metricNames []string
+	// studyFlag selects the study in a command, and is empty for study 0.
+	studyFlag string
 }
 
 // evaluationRow holds the metrics of the model that became the global one at the end of ModelRound.
@@ -77,6 +79,7 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount, afterRou
 	}
 	summary := source.opening.Evaluation
 	history := &modelHistory{Evaluations: []evaluationRow{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
+	history.studyFlag = source.opening.GetMembership().FormatStudyFlag()
 	for _, metric := range source.opening.Settings.ListMetrics() {
 		history.metricNames = append(history.metricNames, metric.Name)
 	}
@@ -156,7 +159,8 @@ func (history *modelHistory) writeTable(table io.Writer) {
 
 func (history *modelHistory) writeEvaluations(table io.Writer) {
 	if len(history.metricNames) == 0 {
-		fmt.Fprintln(table, "No metric is declared. Run 'fedledger governance propose settings metrics=accuracy:0:1'.")
+		fmt.Fprintf(table, "No metric is declared. Run 'fedledger governance propose settings "+
+			"metrics=accuracy:0:1%s'.\n", history.studyFlag)
 		return
 	}
 	if len(history.Evaluations) == 0 {
@@ -181,8 +185,8 @@ func (history *modelHistory) writeEvaluations(table io.Writer) {
 	}
 	if history.HasLastingDrop {
 		fmt.Fprintf(table, "\nALERT: for %d evaluations, %s has been well short of that of round %d. Run 'fedledger "+
-			"governance propose rollback best' to restore that model.\n",
-			history.Summary.DropRoundCount, plottedName, history.Summary.BestRound)
+			"governance propose rollback best%s' to restore that model.\n",
+			history.Summary.DropRoundCount, plottedName, history.Summary.BestRound, history.studyFlag)
 	}
 }
 

@@ -62,7 +62,9 @@ func (flag effectFlag) reportEffect(
 	if *flag.waits {
 		err = client.WaitForRoundEnd(ctx, outcome.Round)
 	}
-	value := map[string]any{"study": study.Terms.Name, "terms_digest": study.TermsDigest, "from_round": outcome.Round + 1}
+	value := map[string]any{
+		"study": study.Terms.Name, "terms_digest": study.TermsDigest, "from_round": outcome.Round + 1,
+	}
 	return newReport(value, "study %s, from round %d on: %s", study.Terms.Name, outcome.Round+1, effect), err
 }
 
@@ -81,7 +83,8 @@ func newStudyJoinCommand() *cobra.Command {
 		// An operator may have read earlier terms, so only the first ones are safe to sign without their digest.
 		needsDigest := study.Terms.Version > 1 && study.Consent.Terms != study.TermsDigest
 		switch {
-		case (needsDigest || command.Flags().Changed("digest")) && !strings.EqualFold(*digest, study.TermsDigest.String()):
+		case (needsDigest || command.Flags().Changed("digest")) &&
+			!strings.EqualFold(*digest, study.TermsDigest.String()):
 			return nil, fmt.Errorf("--digest is %q, expected that of version %d of the terms; read 'fedledger study "+
 				"show %s', which prints it", *digest, study.Terms.Version, study.Terms.Name)
 		case command.Flags().Changed("workstations") && len(consent.Workstations) == 0:

@@ -18,7 +18,9 @@ import (
 
 func newStudyListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the studies and queries", Args: cobra.NoArgs}
-	return configureOperatorCommand(command, func(ctx context.Context, client *operator.Client, _ []string) (*report, error) {
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, _ []string,
+	) (*report, error) {
 		overview, err := client.GetOverview(ctx)
 		if err != nil {
 			return nil, err
@@ -81,8 +83,9 @@ func newStudyShowCommand() *cobra.Command {
 // writeTerms writes all that a hospital signs by joining the study of overview, and what that discloses.
 func writeTerms(table io.Writer, overview *governance.Overview) {
 	terms := overview.Study.Terms
-	fmt.Fprintf(table, "terms\t%s\ndigest\t%v\nversion\t%d\nmanifest\t%v\nprivacy\t%s\n", governance.DescribePlan(&terms.Plan),
-		overview.Study.TermsDigest, terms.Version, terms.Manifest, describePrivacy(terms.Policy.Privacy))
+	fmt.Fprintf(table, "terms\t%s\ndigest\t%v\nversion\t%d\nmanifest\t%v\nprivacy\t%s\n",
+		governance.DescribePlan(&terms.Plan), overview.Study.TermsDigest, terms.Version, terms.Manifest,
+		describePrivacy(terms.Policy.Privacy))
 	if cohort := overview.Settings.Cohort; cohort != "" {
 		fmt.Fprintf(table, "cohort\t%s\n", cohort)
 	}

@@ -196,7 +196,8 @@ func (study *Study) DescribePrivacyObstacle(hospital string) string {
 			"privacy=cohort'"
 	case study.IsBudgetExhausted:
 		return fmt.Sprintf("the privacy budget max_rho=%v has no room for another round, so training is paused until "+
-			"a quorum approves 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT'", policy.MaxRho)
+			"a quorum approves 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT%s'",
+			policy.MaxRho, study.FormatStudyFlag())
 	case !accepted.Covers(policy):
 		return accepted.DescribeRefusal(hospital, policy)
 	}

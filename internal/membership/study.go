@@ -54,6 +54,14 @@ func (study *Study) GetName() string {
 	return study.Terms.Name
 }
 
+// FormatStudyFlag returns the end of a command line that selects the study.
+func (study *Study) FormatStudyFlag() string {
+	if study.Terms == nil {
+		return ""
+	}
+	return " --study " + study.Terms.Name
+}
+
 // GetQuery returns nil unless the study is a query.
 func (study *Study) GetQuery() *Query {
 	if study.Terms == nil {

@@ -81,7 +81,8 @@ func newFleet(
 			if err != nil {
 				return nil, err
 			}
-			fleet.members = append(fleet.members, &member{client: client, id: firstID + index, hospital: hospital, indexInHospital: index})
+			fleet.members = append(fleet.members,
+				&member{client: client, id: firstID + index, hospital: hospital, indexInHospital: index})
 		}
 	}
 	return fleet, nil

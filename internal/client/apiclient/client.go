@@ -101,7 +101,8 @@ func (client *Client) GetResult(ctx context.Context, round uint64) (*auditlog.Ro
 
 // GetArtifact returns the model or aggregate that has digest.
 func (client *Client) GetArtifact(ctx context.Context, digest wire.Digest) ([]byte, error) {
-	response, err := client.Call(ctx, protocol.Request{Operation: protocol.GetArtifact, Digest: &digest, Study: client.study})
+	request := protocol.Request{Operation: protocol.GetArtifact, Digest: &digest, Study: client.study}
+	response, err := client.Call(ctx, request)
 	if err != nil {
 		return nil, err
 	}

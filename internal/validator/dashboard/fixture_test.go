@@ -60,6 +60,8 @@ type testLedger struct {
 	memberGateways   []protocol.PeerHealth
 	// models ends with that of the next round to open. Every result has the zero digest.
 	models []protocol.RetainedModel
+	// study is that of the next round to end.
+	study membership.StudyID
 	// adjustInspection may be nil.
 	adjustInspection func(*core.Inspection)
 }
@@ -172,7 +174,7 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 	sampleCounts := map[string]uint64{}
 	ledger.endedRounds = append(ledger.endedRounds, statistics.Participation{
 		Round: round.Round, IsIdle: ledger.members.IsPaused, States: states, Outcome: outcome,
-		SampleCounts: sampleCounts,
+		SampleCounts: sampleCounts, Study: ledger.study,
 	})
 	var entries []any
 	for _, index := range indexes {
@@ -190,6 +192,7 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 		Header: ledger.newHeader(auditlog.TypeRoundResult), Outcome: outcome, Time: round.ClosedAt,
 		ContributionCount: len(indexes), DropoutCount: max(0, len(ledger.status.Peers)-len(indexes)),
 	}
+	result.Study = ledger.study
 	result.ClippedCount = ledger.clippedCount
 	result.IsRepeated = outcome == auditlog.OutcomeAborted && ledger.clippedCount > 0
 	if outcome == auditlog.OutcomePublished {

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"math"
 	"net/http"
 	"runtime/debug"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/statistics"
-	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -251,15 +249,8 @@ func (sink metricSink) addFoundingStudyMetrics(study *studyObservation, hasSever
 		float64(unpublishedCount))
 	sink.addGauge("own_privacy_obstacle", "1 if the privacy policy keeps this hospital's workstations out of rounds.",
 		convertBool(study.obstacle != ""))
-	epsilon, roundCount := measureBudget(study.Budget, study.members.Settings.GetDelta())
-	sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise; +Inf under another policy.", epsilon)
-	sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.", roundCount)
-}
-
-// measureBudget states no bound if budget is nil.
-func measureBudget(budget *differential.Budget, delta float64) (spentEpsilon, remainingRoundCount float64) {
-	if budget == nil {
-		return math.Inf(1), math.Inf(1)
-	}
-	return differential.FormatEpsilon(budget.SpentRho, delta), float64(budget.CountRemainingRounds())
+	sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise; +Inf under another policy.",
+		study.computeEpsilon())
+	sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.",
+		study.countAffordableRounds())
 }

@@ -125,7 +125,9 @@ func summarizeWorkstation(inspection *core.Inspection, rounds []statistics.Parti
 	summary := ownWorkstation{
 		Name: inspection.Membership.Workstations[id].Name, CurrentState: stateNames[current.GetState(id)],
 	}
-	hasSeveralStudies := slices.ContainsFunc(rounds, func(ended statistics.Participation) bool { return ended.Study != 0 })
+	hasSeveralStudies := slices.ContainsFunc(rounds, func(ended statistics.Participation) bool {
+		return ended.Study != 0
+	})
 	for _, ended := range rounds {
 		state := ended.GetState(id)
 		// A round of a study without the workstation says nothing about it.

@@ -39,7 +39,7 @@ const lowBudgetRoundCount = 10
 func (notices *noticeList) addPrivacy(study *studyObservation) {
 	if budget := study.Budget; budget != nil {
 		severity := severityInfo
-		if budget.CountRemainingRounds() <= lowBudgetRoundCount {
+		if study.countAffordableRounds() <= lowBudgetRoundCount {
 			severity = severityWarning
 		}
 		notices.addNotice(severity, "Privacy budget", "%s.", budget.Describe(study.members.Settings.GetDelta()))

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/statistics"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -80,9 +82,31 @@ func (study *studyObservation) listTrainingResults() []roundResult {
 	return slices.DeleteFunc(slices.Clone(study.results), roundResult.isInconclusive)
 }
 
+// countAffordableRounds returns the further releases that fit the privacy budget. It is +Inf without one, and if the
+// terms end the study first.
+func (study *studyObservation) countAffordableRounds() float64 {
+	if study.Budget == nil {
+		return math.Inf(1)
+	}
+	count := uint64(study.Budget.CountRemainingRounds())
+	if study.RoundLimit != 0 && study.ReleaseCount+count >= study.RoundLimit {
+		return math.Inf(1)
+	}
+	return float64(count)
+}
+
+// computeEpsilon is +Inf without differential privacy.
+func (study *studyObservation) computeEpsilon() float64 {
+	if study.Budget == nil {
+		return math.Inf(1)
+	}
+	return differential.FormatEpsilon(study.Budget.SpentRho, study.members.Settings.GetDelta())
+}
+
 // isWatched reports whether the study's faults concern this hospital.
 func (study *studyObservation) isWatched() bool {
-	return study.ID == 0 || study.Participation == governance.ParticipationJoined && study.State != governance.StudyEnded
+	return study.ID == 0 ||
+		study.Participation == governance.ParticipationJoined && study.State != governance.StudyEnded
 }
 
 // hasSeveralStudies is false at a light gateway that has not seen a round of a study other than 0.
@@ -147,7 +171,6 @@ func (sink metricSink) addStudyMetrics(study *studyObservation) {
 	if !study.isWatched() {
 		return
 	}
-	epsilon, remainingCount := measureBudget(study.Budget, study.members.Settings.GetDelta())
 	for _, gauge := range []struct {
 		name, help string
 		value      float64
@@ -155,10 +178,10 @@ func (sink metricSink) addStudyMetrics(study *studyObservation) {
 		{"releases", "Published and failed rounds.", float64(study.ReleaseCount)},
 		{"joined_hospitals", "Hospitals that have joined the current terms.", float64(study.JoinedCount)},
 		{"unpublished_rounds", "Latest consecutive rounds that aborted or failed.", float64(study.UnpublishedCount)},
-		{"uncredited_rounds", "Latest consecutive published rounds without own credit.", float64(study.UncreditedCount)},
-		{"spent_epsilon", "Epsilon of its releases with noise; +Inf under another policy.", epsilon},
-		{"remaining_rounds", "Further releases that fit its privacy budget.", remainingCount},
-		{"lasting_drop", "1 if its first metric stays short of the best.", convertBool(study.Evaluation.HasLastingDrop)},
+		{"uncredited_rounds", "Latest published rounds in a row without own credit.", float64(study.UncreditedCount)},
+		{"spent_epsilon", "Epsilon of its releases with noise; +Inf under another policy.", study.computeEpsilon()},
+		{"remaining_rounds", "Releases that fit its budget; +Inf if it ends first.", study.countAffordableRounds()},
+		{"lasting_drop", "1 if its first metric stays below the best.", convertBool(study.Evaluation.HasLastingDrop)},
 	} {
 		addGauge(gauge.name, gauge.help, gauge.value, prometheus.Labels{})
 	}

@@ -1,0 +1,127 @@
+package dashboard
+
+import (
+	"math"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/statistics"
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/testing/browser"
+	"tavora.example/fedledger/internal/wire"
+)
+
+// newStudiesLedger interleaves the rounds of lung, which aborts, and of liver, which has metrics and does not credit
+// this hospital. Study 0 is paused, this hospital is invited to sepsis, and skin has ended.
+func newStudiesLedger(t *testing.T) *testLedger {
+	ledger := newTestLedger(t, 7)
+	snapshot := &round.Snapshot{OpenStudy: 1}
+	for index, name := range []string{"lung", "liver", "sepsis", "skin"} {
+		id := membership.StudyID(index + 1)
+		study := membership.Study{Settings: ledger.members.Settings, IsEnded: name == "skin"}
+		study.Terms = &membership.Terms{Study: id, Plan: membership.Plan{
+			Name: name, Participants: []string{"hospital-0", markupName, "hospital-2"}, Lead: markupName,
+			RoundLimit: 200,
+		}}
+		state := round.StudyState{Task: round.Task{Digest: wire.Digest{1}}}
+		if name != "sepsis" {
+			study.Consents = map[string]membership.Consent{"hospital-0": {}, markupName: {}, "hospital-2": {}}
+			state.Task.Number = 1
+			state.ReleaseCount = uint64(index * 3)
+		}
+		if name == "liver" {
+			study.Settings.Metrics = "dice:0:1"
+		} else {
+			study.Settings.Privacy = membership.PrivacyDifferential
+			study.Settings.PrivacyUnit = differential.Patient
+			study.Settings.RoundRho = differential.One / 100
+			study.Settings.MaxRho = differential.One
+			state.SpentRho = differential.One / 4
+		}
+		ledger.members.PutStudy(study)
+		snapshot.StudyStates = append(snapshot.StudyStates, wire.NewImmutable(state))
+	}
+	for index := range 3 {
+		ledger.study = 1
+		ledger.evaluation = nil
+		ledger.endRound(auditlog.OutcomeAborted, 0)
+		ledger.study = 2
+		ledger.evaluation = &auditlog.Evaluation{
+			ModelRound: uint64(2 * index),
+			Metrics:    []auditlog.MetricValue{{Name: "dice", Value: auditlog.FormatDecimal(0.5 + float64(index)/8)}},
+		}
+		ledger.endRound(auditlog.OutcomePublished, 1, 2, 3, 4, 5, 6)
+	}
+	snapshot.Membership = ledger.members
+	snapshot.Membership.IsPaused = true
+	ledger.status.Study = "lung"
+	ledger.adjustInspection = func(inspection *core.Inspection) {
+		inspection.Snapshot = snapshot
+		inspection.Membership = snapshot.Membership.SelectStudy(1)
+	}
+	return ledger
+}
+
+func TestMetricsFollowEachStudyAcrossTheOthersRounds(t *testing.T) {
+	newStudiesLedger(t).requireMetrics(t,
+		`fedledger_study_unpublished_rounds{study="lung"} 3`, `fedledger_study_unpublished_rounds{study="liver"} 0`,
+		`fedledger_study_uncredited_rounds{study="lung"} 0`, `fedledger_study_uncredited_rounds{study="liver"} 3`,
+		`fedledger_study_remaining_rounds{study="lung"} 75`,
+		`fedledger_study_model_metric{metric="dice",study="liver"} 0.75`,
+		`fedledger_study_info{participation="invited",state="waiting",study="sepsis"} 1`,
+		"fedledger_consecutive_unpublished_rounds 0", "fedledger_paused 0", "fedledger_privacy_remaining_rounds +Inf")
+}
+
+func TestBudgetThatLastsUntilTheLastRoundIsNotLow(t *testing.T) {
+	for roundLimit, expected := range map[uint64]float64{0: 2, 5: math.Inf(1), 6: 2} {
+		study := &studyObservation{StudySummary: governance.StudySummary{
+			RoundLimit: roundLimit, ReleaseCount: 3, Budget: &differential.Budget{RoundRho: 1, SpentRho: 3, MaxRho: 5},
+		}}
+		if actual := study.countAffordableRounds(); actual != expected {
+			t.Errorf("rounds=%d gives %v affordable rounds, expected %v", roundLimit, actual, expected)
+		}
+	}
+}
+
+func TestRoundOfAForeignStudyIsNoPauseAndNoLoss(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	for range 2 {
+		ledger.study = 0
+		ledger.uncreditedStates = map[int]statistics.WorkstationState{0: statistics.StateAbsent}
+		ledger.endRound(auditlog.OutcomePublished, 1, 2, 3)
+		ledger.study = 1
+		ledger.endRound(auditlog.OutcomePublished, 1, 2, 3)
+		ledger.endedRounds[len(ledger.endedRounds)-1].States[0] = statistics.StateNotEnrolled
+	}
+	ledger.members.IsPaused = true
+	ledger.adjustInspection = func(inspection *core.Inspection) { inspection.IsForeignRound = true }
+	ledger.requireMetrics(t, "fedledger_paused 0",
+		`fedledger_own_workstation_lost_rounds{reason="unreported",state="absent",workstation="workstation-0"} 2`)
+}
+
+func TestStudiesInBrowser(t *testing.T) {
+	t.Parallel()
+	ctx := browser.Start(t)
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(newStudiesLedger(t).getURL())))
+	for _, notice := range []string{
+		"in study lung, the last 3 rounds aborted", "in study liver, this hospital has earned nothing in the last 3",
+		"read 'fedledger study show sepsis'",
+	} {
+		browser.WaitForText(ctx, t, "#problem", notice)
+	}
+	browser.WaitForTexts(ctx, t, map[string]string{
+		"#round":                         "Round 7 · lung",
+		"#studies tbody tr:nth-child(2)": "0 of 200differential" + markupName + "25% of the privacy budget spent",
+		"#evaluation-title":              "Model quality of liver",
+		"#metric-0":                      "Model of round 4: 0.75",
+		"#rounds tbody tr:first-child":   "6liver",
+	})
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Click(chromedp.CSS("#study-1"))))
+	browser.WaitForText(ctx, t, "#studies [aria-current]", "lung")
+}
