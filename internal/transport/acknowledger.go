@@ -23,6 +23,8 @@ const (
 type acknowledger struct {
 	interval time.Duration
 	due      signal
+	// isStarved, if not nil, gives Heartbeat.IsStarved.
+	isStarved func() bool
 	// isFrameLarge describes the latest frame. It belongs to the connection's reader.
 	isFrameLarge bool
 
@@ -45,6 +47,7 @@ func (acknowledger *acknowledger) writeHeartbeats(ctx context.Context, writer *F
 			acknowledger.scheduleHeartbeat()
 		}
 		acknowledger.mutex.Unlock()
+		heartbeat.IsStarved = acknowledger.isStarved != nil && acknowledger.isStarved()
 		err := writer.SendHeartbeat(heartbeat)
 		if err != nil {
 			return

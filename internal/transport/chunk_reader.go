@@ -29,7 +29,7 @@ func (receiver *receiver) getIdleTimeout() time.Duration {
 		return 0
 	}
 	timeout := receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
-	if receiver.mesh.isStarved() {
+	if receiver.peer.links[receiver.connection.lane].isStarved() {
 		// A validator sends no heartbeat until the other direction has connected, which another handshake would delay.
 		return max(timeout, 2*handshakeTimeout)
 	}

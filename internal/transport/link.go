@@ -97,11 +97,11 @@ func (link *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 
 func (link *link) dialPath(ctx context.Context, path string) (io.ReadWriteCloser, *bufferedSocket, error) {
 	timeout := link.mesh.config.TimeoutFactor.Scale(peerSilenceTimeout) + 2*link.peer.roundTrip.get()
-	if link.mesh.isStarved() {
+	if link.isStarved() {
 		ctx = WithSilenceTimeout(ctx, handshakeTimeout)
 	}
 	connection, socket, err := link.dialWithTimeout(ctx, path, timeout)
-	if errors.Is(err, ErrSilent) && !link.mesh.isStarved() {
+	if errors.Is(err, ErrSilent) && !link.isStarved() {
 		link.startRoundTripProbe()
 	}
 	return connection, socket, err
@@ -157,10 +157,17 @@ func (link *link) waitUntilDialIsDue(ctx context.Context) bool {
 
 func (mesh *Mesh) isStarved() bool { return mesh.config.IsStarved != nil && mesh.config.IsStarved() }
 
+// isStarved reports whether either end lacks CPU time. A peer's claim delays only the replacement of its own
+// connections, whereas the handshakes of hundreds of members would take all the time that a starved validator has.
+func (link *link) isStarved() bool {
+	claimedAt := link.peer.starvedAt.Load()
+	return link.mesh.isStarved() || claimedAt != nil && time.Since(*claimedAt) < handshakeTimeout
+}
+
 // awaitDelayedHeartbeat reports whether the silent connection of a starved process has recovered by itself. Replacing
 // each one would cost the process as much as a round.
 func (link *link) awaitDelayedHeartbeat(ctx context.Context) (isHealthy bool) {
-	if link.sender == nil || !link.mesh.isStarved() {
+	if link.sender == nil || !link.isStarved() {
 		return false
 	}
 	select {

@@ -117,6 +117,8 @@ type Mesh struct {
 }
 
 type peer struct {
+	// starvedAt is the time of the last heartbeat with IsStarved, or nil.
+	starvedAt atomic.Pointer[time.Time]
 	key       identity.PublicKey
 	address   atomic.Pointer[string]
 	links     [wire.LaneCount]*link

@@ -24,7 +24,9 @@ func (mesh *Mesh) receive(ctx context.Context, connection *Connection) error {
 		return fmt.Errorf("key %v is no longer a peer", connection.Key)
 	}
 	peer.links[lane].redial.notify()
-	acknowledger := &acknowledger{interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval), due: newSignal()}
+	acknowledger := &acknowledger{
+		interval: mesh.config.TimeoutFactor.Scale(acknowledgementInterval), due: newSignal(), isStarved: mesh.isStarved,
+	}
 	connection.socket.egressBytes.Store(&mesh.egressBytes)
 	limitRead := peer.downlink.limitReads(ctx, connection)
 	connection.socket.onRead = func(length int) {

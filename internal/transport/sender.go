@@ -162,6 +162,9 @@ func (sender *sender) handleReply(frame Frame) error {
 	if err != nil {
 		return err
 	}
+	if heartbeat.IsStarved {
+		sender.link.peer.starvedAt.Store(new(time.Now()))
+	}
 	sender.link.queue.acknowledge(heartbeat.ReceivedCount)
 	sender.recordHeartbeat(heartbeat.ReceivedCount)
 	if heartbeat.Grant != nil && sender.outflow != nil {

@@ -98,3 +98,23 @@ func TestStarvedLightGatewayKeepsAnIdleReverseConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestConnectionToAPeerThatHasStatedItsStarvationIsKept(t *testing.T) {
+	for age, isKept := range map[time.Duration]bool{2 * time.Second: true, 2 * handshakeTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, link := startTestPair(t, time.Millisecond)
+			second.isStarved.Store(true)
+			first.Send(second.key, wire.Message{Kind: wire.KindShardRequest, Header: makeRandomBytes(10)})
+			second.receiveMessage(t)
+			time.Sleep(age)
+			acceptCount := link.acceptCount.Load()
+			link.nextDelay.Store(int64(acknowledgementTimeout + StarvationAllowance/2))
+			first.Send(second.key, wire.Message{Kind: wire.KindShardRequest, Header: makeRandomBytes(8 << 10)})
+			time.Sleep(2 * StarvationAllowance)
+			second.receiveMessage(t)
+			if dialCount := link.acceptCount.Load() - acceptCount; dialCount == 0 != isKept {
+				t.Errorf("%d dials %v after the statement, expected none=%t", dialCount, age, isKept)
+			}
+		})
+	}
+}
