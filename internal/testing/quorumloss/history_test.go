@@ -12,7 +12,6 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
@@ -43,13 +42,13 @@ type consortium struct {
 	t      *testing.T
 	random *rand.Rand
 	member *nodetest.Validator
-	// addresses holds where each moved validator listens, and dialed the addresses that each process knows.
+	// addresses holds where each moved validator listens, and accesses the addresses that each process knows.
 	addresses map[int]string
-	dialed    map[int]map[identity.PublicKey]string
+	accesses  map[int]*core.Access
 	// silent is the validator that is cut off, or nil.
-	silent        *nodetest.Validator
-	bootstrapPeer *auditlog.EpochValidator
-	hasRun        bool
+	silent           *nodetest.Validator
+	bootstrapPeer    *auditlog.EpochValidator
+	hasRun, hasStudy bool
 	// accounts is indexed by workstation ID.
 	accounts []account
 }
@@ -62,7 +61,7 @@ func newConsortium(
 		Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, uint64(validatorCount))),
 		accounts:  make([]account, len(cluster.Workstations)),
 		member:    cluster.Validators[validatorCount],
-		addresses: map[int]string{}, dialed: map[int]map[identity.PublicKey]string{},
+		addresses: map[int]string{}, accesses: map[int]*core.Access{},
 	}
 	cluster.Intercept = consortium.routeMessage
 	consortium.startProcess(consortium.member)
@@ -74,18 +73,26 @@ func (consortium *consortium) startProcess(validator *nodetest.Validator) {
 	validator.AdjustConfig = func(config *core.Config) {
 		config.IsFirstStartForbidden = consortium.hasRun
 		config.BootstrapPeer = consortium.bootstrapPeer
-		config.SetAccess = func(access *core.Access) { consortium.dialed[validator.Index] = access.Peers }
+		config.SetAccess = func(access *core.Access) { consortium.accesses[validator.Index] = access }
 	}
 	validator.Start()
 	for _, peer := range consortium.listValidators() {
-		if _, isDialed := consortium.dialed[peer.Index][validator.Key.GetPublicKey()]; isDialed && peer.Node != nil {
+		if _, isDialed := consortium.findAddress(peer.Index, validator); isDialed && peer.Node != nil {
 			peer.Node.HandlePeerConnected(validator.Key.GetPublicKey())
 		}
 	}
 }
 
+// findAddress returns the address at which the process with index dials peer.
+func (consortium *consortium) findAddress(index int, peer *nodetest.Validator) (address string, isDialed bool) {
+	if access := consortium.accesses[index]; access != nil {
+		address, isDialed = access.Peers[peer.Key.GetPublicKey()]
+	}
+	return address, isDialed
+}
+
 func (consortium *consortium) routeMessage(envelope *nodetest.Envelope) {
-	dialed := consortium.dialed[envelope.From][consortium.Validators[envelope.To].Key.GetPublicKey()]
+	dialed, _ := consortium.findAddress(envelope.From, consortium.Validators[envelope.To])
 	silent := consortium.silent
 	envelope.IsDropped = dialed != "" && dialed != consortium.getAddress(envelope.To) ||
 		silent != nil && (envelope.From == silent.Index || envelope.To == silent.Index)
@@ -128,6 +135,7 @@ func takeBackup(validator *nodetest.Validator) *diskCopy {
 func (consortium *consortium) runRound() {
 	consortium.waitForOpenRound()
 	workstations := consortium.listServedWorkstations()
+	consortium.waitForTurn(workstations)
 	consortium.CheckIn(workstations...)
 	consortium.Mask(workstations...)
 	consortium.chargeUpdates(workstations)
@@ -167,8 +175,8 @@ func (consortium *consortium) applyChange(change governance.Change) {
 	consortium.waitForOpenRound()
 }
 
-// runHistory returns a moment of a random history.
-func (consortium *consortium) runHistory() (loss lossMoment) {
+// runHistory returns a moment of a random history, which ends with lastSteps.
+func (consortium *consortium) runHistory(lastSteps ...func()) (loss lossMoment) {
 	random := consortium.random
 	consortium.runRound()
 	backups := map[int]*diskCopy{}
@@ -210,6 +218,9 @@ func (consortium *consortium) runHistory() (loss lossMoment) {
 	for _, step := range random.Perm(len(steps))[:1+random.IntN(len(steps))] {
 		consortium.waitForOpenRound()
 		steps[step]()
+	}
+	for _, step := range lastSteps {
+		step()
 	}
 	consortium.Intercept = consortium.routeMessage
 	consortium.RunFor(time.Second)

@@ -31,9 +31,9 @@ func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.
 	}
 	for _, member := range commitment.Members {
 		masked := history.updates[member.UpdateDigest].masked
-		if masked == nil {
-			// Nobody made this update. A stand-in changes every shard but a row of padding, which is zero for any
-			// update.
+		if len(masked) != len(sum) {
+			// Nobody made this update for this model. A stand-in changes every shard but a row of padding, which is
+			// zero for any update.
 			masked = slices.Repeat([]uint32{1}, len(sum))
 		}
 		field.AddVector(sum, masked)
