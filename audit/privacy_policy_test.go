@@ -180,3 +180,14 @@ func TestNewPrivacyTermsEqualTheProposal(t *testing.T) {
 		"valid": newLog(differential.One), "without a vote for them": newLog(2 * differential.One),
 	})
 }
+
+func TestVoteOfTheRoundThatTheUpgradeEndsKeepsItsOldRules(t *testing.T) {
+	log := newPolicyLog(func(genesis *membership.Genesis) {
+		genesis.Version = firstPolicyProtocol - 1
+		genesis.Membership.Settings.Privacy = ""
+	}).runRound(wire.Digest{}, 0)
+	upgrade := auditlog.Upgrade{Header: log.newHeader(auditlog.TypeUpgrade), Protocol: firstPolicyProtocol}
+	log.entries = slices.Insert(log.entries, len(log.entries)-1, auditlog.FormatEntry(upgrade))
+	log.voteSettings(map[string]string{"noise_ratio": "0"}).runRound(trainedModel, 0, 1)
+	requireVerdicts(t, map[string]*policyLog{"valid": log})
+}

@@ -87,7 +87,7 @@ func (state *ledgerState) applyChange(change *governance.Change) error {
 	case governance.SetConfiguration:
 		study.configure(change.Settings)
 	case governance.SetSettings:
-		if state.Protocol >= firstPolicyProtocol {
+		if state.RoundProtocol >= firstPolicyProtocol {
 			return state.changeSettings(study, change.Settings)
 		}
 	}
