@@ -32,6 +32,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Survivors and weights](survivors-and-weights.md) | |
 | [Many studies in one state machine](studies.md) | |
+| [Auditing and operating studies](auditing-studies.md) | |
 
 ## Secure aggregation
 

@@ -36,3 +36,4 @@ for name in "${hospitals[@]}" clinic; do
   fedledger model export $name.safetensors --round "$model_round" --directory $name
   cmp old.safetensors $name.safetensors
 done
+expect_output "^trained to .*[ -]$model_round\$" fedledger audit lineage old.safetensors log
