@@ -14,7 +14,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 
 import fedledger
 from fedledger._track_destinations import MlflowRun, TensorBoardRun
-from founded_consortium import found_consortium, start_process
+from founded_consortium import HOSPITALS, found_consortium, start_process
 
 TRAINER = """
 import fedledger
@@ -102,3 +102,47 @@ def test_failure_of_the_first_read_creates_no_run():
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "absent" in result.stderr and "Traceback" not in result.stderr
     assert not Path("events").exists()
+
+
+def test_study_of_an_nvflare_script_has_its_own_run():
+    def run_command(arguments):
+        return subprocess.check_output(["fedledger", *arguments.split(), "--json"], timeout=120)
+
+    fedledger.save_model({"weight": np.zeros(1, np.float32)}, "model")
+    with found_consortium(Path("model").absolute(), 4, "metrics=accuracy:0:1") as directories:
+        flags = [f"--directory={directories[0].parent / hospital}" for hospital in HOSPITALS]
+        run_rounds(directories, 1)
+        terms = "--hospitals h0,h1,h2,h3 --lead h0 --collusion-limit 1 --model model --rounds 2"
+        settings = "--set privacy=exact --set norm_limit=16 --set metrics=level:0:20"
+        proposal = json.loads(run_command(f"governance propose study liver {terms} {settings} {flags[0]}"))
+        for flag in flags[1:3]:
+            run_command(f"governance approve {proposal['id']} {flag}")
+        deadline = time.monotonic() + 120
+        while b'"liver"' not in run_command(f"study list {flags[0]}"):
+            assert time.monotonic() < deadline
+            time.sleep(0.2)
+        with ExitStack() as stack:
+            processes = [
+                stack.enter_context(start_process("fedledger", "study", "join", "liver", "--wait", flag))
+                for flag in flags
+            ]
+            assert [process.wait(120) for process in processes] == [0] * 4
+            script = Path(__file__).with_name("scripts") / "numpy_client.py"
+            trainer = [
+                "--study=liver",
+                "--",
+                "fedledger-nvflare",
+                "--site-name=site-2",
+                "--sample-count=5",
+                str(script),
+            ]
+            for directory in directories:
+                command = ["fedledger", "workstation", "run", f"--directory={directory}", *trainer]
+                processes.append(stack.enter_context(start_process(*command)))
+            assert [process.wait(120) for process in processes] == [0] * 8
+        for study_flags in ([], ["--study=liver"], ["--study=liver"]):
+            subprocess.run(["fedledger-track", "--tensorboard=events", "--once", flags[0], *study_flags], check=True)
+
+    runs = {path.name.split("-")[0]: EventAccumulator(str(path)).Reload() for path in Path("events").iterdir()}
+    assert [point.value for point in runs["liver"].Scalars("level")] == pytest.approx([0, 2], abs=0.02)
+    assert "level" not in runs["ledger"].Tags()["scalars"] and len(runs["ledger"].Scalars("accuracy")) == 1
