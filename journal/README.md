@@ -352,6 +352,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [After a return to older backups, nobody reported the lost rounds](bug-lost-rounds-not-reported.md) | |
 | [The wait for a lost upload could outlast the next check-in](bug-lost-upload-delays-the-next-check-in.md) | |
 | [After five refused lists, a member's next action hung](bug-member-action-hangs.md) | |
+| [Each action of a member waited 10 s for its own gateway](bug-gateway-holds-the-lock-of-actions.md) | |
 | [One member's refused actions saturated a validator's event loop](bug-member-action-saturates-event-loop.md) | |
 | [A member's action was reported as refused, and then executed](bug-refused-member-action-is-executed.md) | |
 | [A member's refused list was partly enrolled](bug-member-list-partly-enrolled.md) | |

@@ -67,7 +67,9 @@ func NewClient(directory, address string) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		client.member = &memberClient{key: key, keyDirectory: config.GetKeyDirectory(directory), gateway: gateway}
+		// The running gateway holds a lock on the key directory.
+		lockDirectories := []string{directory, config.ResolvePath(directory, configuration.DataDirectory)}
+		client.member = &memberClient{key: key, lockDirectories: lockDirectories, gateway: gateway}
 	}
 	return client, nil
 }

@@ -27,8 +27,9 @@ var errNoAgreement = errors.New("too few validators give the same answer")
 
 // memberClient makes the governance requests of a hospital without a validator. It accepts what f+1 validators answer.
 type memberClient struct {
-	key          *identity.PrivateKey
-	keyDirectory string
+	key *identity.PrivateKey
+	// lockDirectories is the argument of lockActions.
+	lockDirectories []string
 	// gateway is the member's own, which proves who the validators are.
 	gateway *apiclient.Client
 	// limitDoublingCount is how often f+1 responses, and so an honest one, have exceeded the item limit. Faulty
@@ -140,7 +141,7 @@ func (client *memberClient) getOverview(ctx context.Context, request protocol.Re
 
 func (client *memberClient) submitAction(ctx context.Context, action *governance.Action) (*protocol.Response, error) {
 	client.isAwaitingLock.Store(true)
-	lock, err := lockActions(ctx, client.keyDirectory)
+	lock, err := lockActions(ctx, client.lockDirectories)
 	client.isAwaitingLock.Store(false)
 	if err != nil {
 		return nil, err

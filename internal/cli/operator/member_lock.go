@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -31,11 +30,11 @@ type actionLock struct {
 	wasExpired bool
 }
 
-// lockActions waits until no other running command with keyDirectory submits an action. Concurrent commands would sign
+// lockActions waits until no other running command with directories submits an action. Concurrent commands would sign
 // the same index, and the ledger charges the member's quota for each payload, although it executes only one.
-func lockActions(ctx context.Context, keyDirectory string) (*actionLock, error) {
-	// The lock on the parent directory serializes the commands that bypass a stopped holder.
-	for _, directory := range []string{keyDirectory, filepath.Dir(keyDirectory)} {
+func lockActions(ctx context.Context, directories []string) (*actionLock, error) {
+	// The lock on a later directory serializes the commands that bypass a stopped holder.
+	for _, directory := range directories {
 		unlock, err := waitForLock(ctx, directory)
 		if err != nil {
 			return nil, err

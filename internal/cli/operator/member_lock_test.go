@@ -41,9 +41,22 @@ func TestConcurrentCommandsDoNotUseUpAMembersQuota(t *testing.T) {
 	commands.Wait()
 }
 
+func TestRunningGatewayHoldsNoLockOfAMembersActions(t *testing.T) {
+	t.Parallel()
+	ctx, layout := startConsortium(t, localcluster.Hospital{IsMember: true, WorkstationCount: 1})
+	client := connectOperator(ctx, t, layout, membership.MinValidators)
+	_, err := client.GetOverview(ctx)
+	requireNoError(t, err)
+	for _, directory := range client.member.lockDirectories {
+		unlock, err := durable.LockDirectory(directory, durable.ExclusiveLock)
+		requireNoError(t, err)
+		unlock()
+	}
+}
+
 func TestMembersActionWaitsForTheLockUntilItIsCanceled(t *testing.T) {
-	client := &memberClient{keyDirectory: t.TempDir()}
-	lock, err := lockActions(t.Context(), client.keyDirectory)
+	client := &memberClient{lockDirectories: []string{t.TempDir(), t.TempDir()}}
+	lock, err := lockActions(t.Context(), client.lockDirectories)
 	requireNoError(t, err)
 	defer lock.releaseLease()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -53,17 +66,17 @@ func TestMembersActionWaitsForTheLockUntilItIsCanceled(t *testing.T) {
 }
 
 func TestCommandsBypassAStoppedLockHolderOneAtATime(t *testing.T) {
-	keyDirectory := t.TempDir()
-	unlock, err := durable.LockDirectory(keyDirectory, durable.ExclusiveLock)
+	directories := []string{t.TempDir(), t.TempDir()}
+	unlock, err := durable.LockDirectory(directories[0], durable.ExclusiveLock)
 	requireNoError(t, err)
 	defer unlock()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		lock, err := lockActions(ctx, keyDirectory)
+		lock, err := lockActions(ctx, directories)
 		requireNoError(t, err)
 		defer lock.releaseLease()
-		_, err = lockActions(ctx, keyDirectory)
+		_, err = lockActions(ctx, directories)
 		requireError(t, err, "wait for another command")
 		if lock.hasExpired() {
 			t.Error("the lease of a running command has expired")
@@ -72,11 +85,11 @@ func TestCommandsBypassAStoppedLockHolderOneAtATime(t *testing.T) {
 }
 
 func TestSlowRequestNamesTheWaitForTheLock(t *testing.T) {
-	client := &Client{member: &memberClient{keyDirectory: t.TempDir()}}
+	client := &Client{member: &memberClient{lockDirectories: []string{t.TempDir(), t.TempDir()}}}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		lock, err := lockActions(ctx, client.member.keyDirectory)
+		lock, err := lockActions(ctx, client.member.lockDirectories)
 		requireNoError(t, err)
 		defer lock.releaseLease()
 		var message string
@@ -96,7 +109,7 @@ func TestResumedCommandDoesNotRepeatAnActionOfAnEndedRound(t *testing.T) {
 	overview, err := client.GetOverview(ctx)
 	requireNoError(t, err)
 	enrolled := overview.Workstations[0]
-	lock, err := lockActions(ctx, client.member.keyDirectory)
+	lock, err := lockActions(ctx, client.member.lockDirectories)
 	requireNoError(t, err)
 	defer lock.releaseLease()
 	repeatAction := func() error {
