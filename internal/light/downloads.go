@@ -162,7 +162,7 @@ func (downloads *downloads) listRetained() (retained []wire.Digest) {
 			retained = append(retained, step.Base, step.BaseState, step.Aggregate)
 		}
 	}
-	now := downloads.light.Host.Now()
+	now, start := downloads.light.Host.Now(), len(retained)
 	for key, requestedAt := range downloads.requestTimes {
 		if now.Sub(requestedAt) > requestRetention {
 			delete(downloads.requestTimes, key)
@@ -171,7 +171,7 @@ func (downloads *downloads) listRetained() (retained []wire.Digest) {
 		}
 	}
 	// The order of the map must not count as a change.
-	slices.SortFunc(retained, func(left, right wire.Digest) int { return bytes.Compare(left[:], right[:]) })
+	slices.SortFunc(retained[start:], func(left, right wire.Digest) int { return bytes.Compare(left[:], right[:]) })
 	return retained
 }
 

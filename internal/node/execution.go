@@ -108,6 +108,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	node.state = state
 	node.artifacts.Manifests = listManifests(state)
 	node.retained = newArtifactIndex(state)
+	node.listMissingArtifacts = node.artifacts.WatchMissing(node.retained.digests)
 	node.encodedTasks = map[membership.StudyID][]byte{}
 	node.openedAt = node.Host.Now()
 	node.taskClock.RecordTasks(node.openedAt, snapshot.ListTasks(), isLive)
@@ -123,8 +124,8 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		node.roleManager.roles.closeRound()
 		node.roleManager.startRoles()
 		// A validator that replays its blocks may hold the artifacts of later rounds, so it deletes none.
-		retained, _ := node.listArtifacts()
-		node.artifacts.Retain(retained)
+		proposed, _ := node.listArtifacts()
+		node.artifacts.Retain(slices.Concat(proposed, node.retained.digests))
 	}
 	node.roleManager.deleteSecretsAfterDeparture()
 	node.storeDerivedArtifacts()

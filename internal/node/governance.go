@@ -105,7 +105,7 @@ func (node *Node) listProposedFiles() (examined, approved []proposedFile) {
 	return examined, approved
 }
 
-// listArtifacts adds the results of listProposedFiles to the artifacts of the studies.
+// listArtifacts adds the results of listProposedFiles to the missing artifacts of the studies.
 func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	maxSizeBytes = node.state.MaxArtifactBytes
 	addFiles := func(files []proposedFile) {
@@ -116,7 +116,7 @@ func (node *Node) listArtifacts() (digests []wire.Digest, maxSizeBytes int) {
 	}
 	examined, approved := node.listProposedFiles()
 	addFiles(examined)
-	digests = append(digests, node.retained.digests...)
+	digests = append(digests, node.listMissingArtifacts()...)
 	addFiles(approved)
 	return digests, maxSizeBytes
 }

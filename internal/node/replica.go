@@ -17,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // replica is this validator's copy of the ledger, with the services around it. Each part of a Node embeds it, and so
@@ -36,7 +37,9 @@ type replica struct {
 	sessions  *session.Manager
 	state     *round.State
 	retained  artifactIndex
-	taskClock core.TaskClock
+	// listMissingArtifacts returns those of retained that are not stored.
+	listMissingArtifacts func() []wire.Digest
+	taskClock            core.TaskClock
 	// encodedTasks holds those that clients have asked for during the round.
 	encodedTasks map[membership.StudyID][]byte
 	// participations serves only monitoring.

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
@@ -86,7 +84,7 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.Transfers = append(status.Transfers, node.catchup.Downloads.ListTransfers()...)
 	status.MissingEntryCount = node.log.CountMissing()
-	status.MissingArtifactCount = node.countMissingArtifacts()
+	status.MissingArtifactCount = len(node.listMissingArtifacts())
 	status.IsModelMissing = node.isInputMissing(state.StudyState.Model)
 	status.IsOptimizerStateMissing = state.StudyState.OptimizerState != wire.Digest{} &&
 		node.isInputMissing(state.StudyState.OptimizerState)
@@ -98,8 +96,4 @@ func (node *Node) GetStatus() *protocol.Status {
 // isInputMissing reports that the validator neither has nor is computing the round's input artifact with digest.
 func (node *Node) isInputMissing(digest wire.Digest) bool {
 	return !node.artifacts.Has(digest) && !node.artifacts.IsWriting(digest) && node.roleManager.finishing == nil
-}
-
-func (node *Node) countMissingArtifacts() int {
-	return len(slices.DeleteFunc(slices.Clone(node.retained.digests), node.artifacts.Has))
 }

@@ -30,6 +30,8 @@ type Cache struct {
 	readers map[wire.Digest][]func(data []byte)
 	// copies holds the last content read, for as long as a slow download keeps it in memory.
 	copies map[wire.Digest]weakBytes
+	// lossCount counts the events after which a retained artifact may be missing.
+	lossCount int
 	// pendingWrites holds the digest of each write in progress.
 	pendingWrites []wire.Digest
 }
@@ -181,6 +183,7 @@ func (cache *Cache) ReadRange(digest wire.Digest, start, end int, use func(data 
 
 // forgetArtifact follows a failed read, which may have deleted the kept blob of other models too.
 func (cache *Cache) forgetArtifact(digest wire.Digest) {
+	cache.lossCount++
 	if cache.keptNames[digest] != "" {
 		cache.keptBlobs = listKeptBlobs(cache.store)
 	}

@@ -26,6 +26,8 @@ type Request struct {
 	session *Session
 	route   route
 	reply   func(*protocol.Response)
+	// isSleeping is set while only a later round can answer the request.
+	isSleeping bool
 	// study is the result of findStudy in studyRound.
 	study      *Study
 	studyRound *round.Context

@@ -20,12 +20,16 @@ import (
 // catches up may still receive chunks, which would keep them from other hospitals in every round.
 const maxDownloadHold = 30 * time.Second
 
+// sleepInterval separates the attempts of a request that only the next round can answer, which find that the process is
+// no longer ready. Each workstation has such requests for each of its studies.
+const sleepInterval = 200 * time.Millisecond
+
 // Manager opens the sessions of one process, and holds their requests until they can be answered.
 type Manager struct {
 	// FailureReports holds the latest report of each of the hospital's workstations by ID, so its enrollments bound the
 	// memory.
 	FailureReports map[uint32]protocol.FailureReport
-	// AwaitedStudies is peers.Status.AwaitedStudies, as of the last AnswerRequests.
+	// AwaitedStudies is peers.Status.AwaitedStudies.
 	AwaitedStudies membership.StudyFilter
 
 	host      host.Host
@@ -33,6 +37,9 @@ type Manager struct {
 	newSource func(*Request) Source
 	// waiting holds the sessions whose request waits, in order of arrival.
 	waiting []*Session
+	// wokenAt and wokenAccess describe the last attempt to answer the sleeping requests.
+	wokenAt     time.Time
+	wokenAccess *core.Access
 	// workstationRefusedAt is the time of the last RecordWaitingWorkstation.
 	workstationRefusedAt time.Time
 	// downloadHoldStart is the time of the first held download since the process last served the round, or zero.
@@ -53,9 +60,17 @@ func (manager *Manager) OpenSession(key identity.PublicKey) *Session {
 
 // AnswerRequests answers the waiting requests that the state now allows.
 func (manager *Manager) AnswerRequests() {
-	manager.AwaitedStudies = 0
+	now, access := manager.host.Now(), manager.getAccess()
+	isWaking := access != manager.wokenAccess || now.Sub(manager.wokenAt) >= sleepInterval
+	if isWaking {
+		manager.wokenAt = now
+		manager.wokenAccess = access
+		manager.AwaitedStudies = 0
+	}
 	for _, session := range slices.Clone(manager.waiting) {
-		session.advance()
+		if request := session.pending; request != nil && (isWaking || !request.isSleeping) {
+			session.advance()
+		}
 	}
 	manager.waiting = slices.DeleteFunc(manager.waiting, func(session *Session) bool { return session.pending == nil })
 }
@@ -124,6 +139,7 @@ func (session *Session) advance() {
 	if request == nil || request.IsAnswering {
 		return
 	}
+	request.isSleeping = false
 	request.Source.PrepareAttempt()
 	refusal := request.findRefusal()
 	if refusal == nil && request.route.readiness == NeedsRoles {

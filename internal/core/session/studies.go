@@ -53,9 +53,11 @@ func (request *Request) answerOpening() {
 	isAwaited := request.Round != 0 && !request.IsAnyStudy && study.Task <= request.Round && !study.Record.IsEnded
 	if openStudy == request.Study || !isAwaited {
 		request.Source.AnswerOpening(openStudy != request.Study)
-	} else if awaited := &request.session.manager.AwaitedStudies; !awaited.Contains(request.Study) &&
-		request.IsFromOwnWorkstation() {
-		awaited.Add(request.Study)
+		return
+	}
+	request.isSleeping = true
+	if request.IsFromOwnWorkstation() {
+		request.session.manager.AwaitedStudies.Add(request.Study)
 	}
 }
 
@@ -71,7 +73,9 @@ func (request *Request) AcceptsTask(index int64, digest wire.Digest) bool {
 	if index == 0 && request.Digest == nil && request.Start == 0 {
 		request.Refuse(protocol.RefusalInvalid, "the ledger has no tasks without a second study or a training_time")
 	}
-	return index > 0 && index >= request.Start && (request.Digest == nil || *request.Digest != digest)
+	isAccepted := index > 0 && index >= request.Start && (request.Digest == nil || *request.Digest != digest)
+	request.isSleeping = !isAccepted
+	return isAccepted
 }
 
 func (request *Request) answerStudyList() { request.Source.AnswerStudyList() }
