@@ -51,6 +51,8 @@ type LineageStep struct {
 	Privacy string `json:"privacy,omitempty"`
 	// Budget is the cost of all the study's releases up to the step's last round, discarded ones included.
 	Budget *PrivacyReport `json:"privacy_budget,omitempty"`
+	// Query is the definition of the study, if that is a query.
+	Query []byte `json:"query_definition,omitempty"`
 	// Contributors is sorted by hospital.
 	Contributors []Contributor `json:"contributors,omitempty"`
 }
@@ -68,13 +70,14 @@ type Contributor struct {
 // TraceLineage verifies the whole log in directory, and returns the lineage of modelFile, a safetensors file. If
 // several steps have given the same model, the lineage ends with the first.
 func TraceLineage(ctx context.Context, genesis *Genesis, directory string, modelFile []byte) (*Lineage, error) {
+	// An export repeats tied tensors, and another program may have saved the file in another order. The totals of an
+	// exact query have no tensor to average, so only their own digest finds them.
+	canonical := modelFile
 	manifest, err := model.InferManifest(modelFile, model.InferOptions{})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		canonical, err = manifest.Canonicalize(modelFile)
 	}
-	// An export repeats tied tensors, and another program may have saved the file in another order.
-	canonical, err := manifest.Canonicalize(modelFile)
-	if err != nil {
+	if err != nil && !errors.Is(err, model.ErrNoParameters) {
 		return nil, err
 	}
 	graph := &modelGraph{
@@ -143,6 +146,7 @@ func (graph *modelGraph) visitEntry(replay *replay, entry entry, _ []byte) {
 				TrainerDigest: formatOptionalDigest(study.Terms.Trainer), Configuration: study.getRoundConfiguration(),
 				Privacy: string(study.Settings.Privacy), Budget: study.newPrivacyReport(),
 				Contributors: graph.pending.listSorted(),
+				Query:        cmp.Or(study.Terms.Query, &membership.Query{}).Definition,
 			})
 		}
 		clear(graph.pending)

@@ -72,12 +72,17 @@ func TestOperationsWalkthrough(t *testing.T) {
 	}
 }
 
-func TestGovernanceScripts(t *testing.T) {
-	t.Parallel()
+// getFoundingScript returns the walkthrough up to the start of the validators.
+func getFoundingScript(t *testing.T) string {
 	blocks := listWalkthroughBlocks(t)
 	foundingBlockCount := 1 + slices.IndexFunc(blocks, func(block string) bool {
 		return strings.Contains(block, "genesis combine")
 	})
+	return strings.Join(blocks[:foundingBlockCount], "")
+}
+
+func TestGovernanceScripts(t *testing.T) {
+	t.Parallel()
 	names := []string{
 		"claims_and_approvals", "idle_consortium", "invitation", "model_and_pause", "model_export", "moved_founders",
 		"rewritten_log", "descriptor_limit", "revoked_key", "damaged_service_files", "doctor_without_quorum",
@@ -86,7 +91,7 @@ func TestGovernanceScripts(t *testing.T) {
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			founding := strings.Join(blocks[:foundingBlockCount], "")
+			founding := getFoundingScript(t)
 			if name == "privacy_refusal" {
 				founding = strings.Replace(founding, "privacy=exact", "privacy=cohort --set norm_limit=4", 1)
 			}

@@ -33,7 +33,8 @@ func classifyError(err error) (exitCode int, verdictName string) {
 func newAuditCommand() *cobra.Command {
 	return newGroupCommand("audit", "Copy the ledger's log, verify it offline and account by it",
 		newAuditSyncCommand(), newAuditVerifyCommand(), newAuditStatementCommand(), newAuditProveCommand(),
-		newAuditLineageCommand(), newAuditReceiptCommand(), newAuditCompressCommand(), newAuditWitnessCommand(),
+		newAuditLineageCommand(),
+		newAuditQueryCommand(), newAuditReceiptCommand(), newAuditCompressCommand(), newAuditWitnessCommand(),
 		newAuditLogKeyCommand())
 }
 

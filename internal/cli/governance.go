@@ -156,7 +156,7 @@ func describeProposal(proposal *governance.Proposal, overview *governance.Overvi
 	}
 	policy, setsPolicy := change.GetPolicy()
 	if setsPolicy {
-		description.Privacy = describePrivacy(policy.Privacy)
+		description.Privacy = describeStudyPrivacy(policy.Privacy, change.Plan)
 	}
 	if proposal.Round != 0 {
 		return description
@@ -213,7 +213,9 @@ func reportProposal(ctx context.Context, client *operator.Client, id uint64, wai
 		if proposal.Reason != "" {
 			fmt.Fprintf(table, "reason\t%s\n", proposal.Reason)
 		}
-		if manifest := proposal.Change.Manifest; manifest != nil {
+		if plan := proposal.Change.Plan; plan != nil && plan.Query != nil {
+			writeQuery(table, plan.Query, proposal.Change.ManifestDigest)
+		} else if manifest := proposal.Change.Manifest; manifest != nil {
 			fmt.Fprintln(table)
 			modelDescription{manifest, manifest.CountParameters(), proposal.Change.Model, nil}.writeTable(table)
 		}

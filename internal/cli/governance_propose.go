@@ -23,6 +23,8 @@ type proposalDraft struct {
 	client *operator.Client
 	// modelFile is the file of a proposed model, followed by the archive of a proposed trainer.
 	modelFile []byte
+	// isByLead creates a query without a vote, as the lead of the selected study.
+	isByLead bool
 }
 
 // changeParser completes draft, whose Kind is set, from a command's arguments.
@@ -62,6 +64,7 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseChange),
 		newProposeStudyCommand(),
+		newProposeQueryCommand(),
 		newProposeTermsCommand(),
 		newChangeCommand("end-study NAME", "End a study for good; its models stay", governance.EndStudy,
 			parseStudyName),
@@ -137,8 +140,11 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 		if err := parse(ctx, draft, arguments); err != nil {
 			return nil, err
 		}
-		if kind != governance.CreateStudy {
+		if kind != governance.CreateStudy || draft.isByLead {
 			draft.Study = client.GetStudyID()
+		}
+		if draft.isByLead {
+			return submitLeadQuery(ctx, draft)
 		}
 		motion := &governance.Motion{
 			Change: draft.Change, ExpiresUnixMillis: time.Now().Add(*lifetime).UnixMilli(), Rationale: *reason,

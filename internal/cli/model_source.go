@@ -122,6 +122,7 @@ func (source *modelSource) fetchTask(ctx context.Context) (err error) {
 		return err
 	}
 	task.Domain = latest.Domain
+	task.Opening.PreviousRound = task.PreviousRound
 	source.opening = task.Opening
 	source.taskIndex = task.EntryIndex
 	return nil

@@ -34,6 +34,7 @@ func NewRootCommand() *cobra.Command {
 		newGovernanceCommand(),
 		newHospitalCommand(),
 		newModelCommand(),
+		newQueryCommand(),
 		newStudyCommand(),
 		newValidatorCommand(),
 		newVersionCommand(),

@@ -93,6 +93,9 @@ func newStudyJoinCommand() *cobra.Command {
 		if len(consent.Workstations) == 0 {
 			consent.Workstations = study.Consent.Workstations // Joining new terms must not add workstations unasked.
 		}
+		if _, err := decodeQuery(study.Terms.Query, study.Terms.Manifest); err != nil {
+			return nil, err
+		}
 		table := newTable(command.ErrOrStderr())
 		writeTerms(table, overview)
 		if err := table.Flush(); err != nil {

@@ -85,16 +85,14 @@ func writeTerms(table io.Writer, overview *governance.Overview) {
 	terms := overview.Study.Terms
 	fmt.Fprintf(table, "terms\t%s\ndigest\t%v\nversion\t%d\nmanifest\t%v\nprivacy\t%s\n",
 		governance.DescribePlan(&terms.Plan), overview.Study.TermsDigest, terms.Version, terms.Manifest,
-		describePrivacy(terms.Policy.Privacy))
+		describeStudyPrivacy(terms.Policy.Privacy, &terms.Plan))
 	if cohort := overview.Settings.Cohort; cohort != "" {
 		fmt.Fprintf(table, "cohort\t%s\n", cohort)
 	}
 	if budget := overview.Settings.GetBudget(overview.SpentRho); budget != nil {
 		fmt.Fprintf(table, "budget\t%s\n", budget.Describe(overview.Settings.GetDelta()))
 	}
-	if terms.Query != nil {
-		fmt.Fprintf(table, "query\t%+q\n", terms.Query.Definition)
-	}
+	writeQuery(table, terms.Query, terms.Manifest)
 	for _, disclosure := range listDisclosures(overview) {
 		fmt.Fprintf(table, "warning\t%s\n", disclosure)
 	}
@@ -111,6 +109,9 @@ func listDisclosures(overview *governance.Overview) []string {
 	}
 	if overview.Settings.IsDifferential() {
 		return disclosures
+	}
+	if overview.Study.Terms.Query != nil {
+		return append(disclosures, "two exact queries show how the rows have changed between them")
 	}
 	disclosures = append(disclosures,
 		"a hospital reports the norms of its updates, so those of a hospital's only workstation become known")

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // LogReader is the part of a logstore.Log that monitoring reads.
@@ -25,6 +26,8 @@ type Inspection struct {
 	Membership *membership.Membership
 	// Snapshot has all studies. It is immutable, and nil at a light gateway.
 	Snapshot *round.Snapshot
+	// LoadArtifact reads the disk, and returns nil for an absent artifact. It is nil if Snapshot is.
+	LoadArtifact func(wire.Digest) []byte
 	// IsForeignRound reports a light gateway whose hospital has not joined the round's study. Membership is then that
 	// of study 0, and paused.
 	IsForeignRound bool

@@ -297,6 +297,8 @@ func (executor *Executor) GetOverview(hospital string, id membership.StudyID, pr
 		RefusingHospitals: members.ListRefusingHospitals(),
 		DefaultCohort:     next.GetDefaultCohort(),
 		Study:             newStudyDetail(next, hospital),
+
+		JoinedWorkstations: listJoinedWorkstations(next),
 	}
 	isMember := false
 	if index := membership.FindHospital(members.Hospitals, hospital); index >= 0 {

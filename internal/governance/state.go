@@ -115,6 +115,9 @@ type Overview struct {
 	SpentRho differential.Decimal `json:"spent_rho,omitempty"`
 	// DefaultCohort is the result of Membership.GetDefaultCohort.
 	DefaultCohort string `json:"-" cbor:"default_cohort,omitempty"`
+	// JoinedWorkstations holds the active ones of each hospital that has joined the study with any. The lists are empty
+	// if the terms of a query could not hold them all.
+	JoinedWorkstations map[string][]string `json:"-" cbor:"joined_workstations,omitempty"`
 	// Proposals holds the latest closed proposals, then the open ones.
 	Proposals []Proposal `json:"proposals"`
 	// Workstations holds those of the operator's hospital, with the changes that take effect in the next round.

@@ -128,3 +128,24 @@ func newStudyDetail(view *membership.Membership, hospital string) *StudyDetail {
 	}
 	return detail
 }
+
+func listJoinedWorkstations(view *membership.Membership) map[string][]string {
+	isSuspended := map[string]bool{}
+	for _, hospital := range view.Hospitals {
+		isSuspended[hospital.Name] = hospital.IsSuspended
+	}
+	names := map[string][]string{}
+	sizeBytes := 0
+	for _, workstation := range view.Workstations {
+		if !workstation.IsRevoked && !isSuspended[workstation.Hospital] && view.HasJoinedWith(&workstation) {
+			names[workstation.Hospital] = append(names[workstation.Hospital], workstation.Name)
+			sizeBytes += len(workstation.Name)
+		}
+	}
+	if sizeBytes > maxPlanEntryBytes {
+		for hospital := range names {
+			names[hospital] = nil
+		}
+	}
+	return names
+}

@@ -89,6 +89,11 @@ func (membership *Membership) DescribeNoise(spentRho differential.Decimal, enrol
 		hospitalCount = len(membership.ListParticipants())
 	}
 	calibration := membership.NewCalibration(hospitalCount - membership.GetCollusionLimit())
+	if membership.Manifest.IsSummed() {
+		calibration.ParameterCount = len(membership.Manifest.Tensors) - 1 // Each tensor of sums has an equal share.
+		return fmt.Sprintf("%s. The noise of a count has a standard deviation of about %.3g",
+			settings.GetBudget(spentRho).Describe(settings.GetDelta()), calibration.ComputeRelativeNoise(hospitalCount))
+	}
 	return fmt.Sprintf("%s. The noise of a round is as large as the steps of %.0f %ss in one direction, and the "+
 		"enrollments allow at most %d", settings.GetBudget(spentRho).Describe(settings.GetDelta()),
 		calibration.ComputeRelativeNoise(hospitalCount), settings.PrivacyUnit, unitCount)

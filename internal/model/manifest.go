@@ -28,6 +28,9 @@ const (
 	maxRank = 32 // NumPy 1 supports no more
 )
 
+// ErrNoParameters reports a model that no round could change.
+var ErrNoParameters = errors.New("model has no averaged coordinate")
+
 // Rule states how a round changes a tensor.
 type Rule string
 
@@ -93,7 +96,7 @@ func (manifest *Manifest) Validate() error {
 		return err
 	}
 	if manifest.CountParameters() == 0 {
-		return errors.New("model has no averaged coordinate")
+		return ErrNoParameters
 	}
 	return manifest.validateSums()
 }

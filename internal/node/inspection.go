@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // Inspect returns the validator's current state. It does not read the disk.
@@ -31,6 +33,8 @@ func (node *Node) Inspect() *core.Inspection {
 		ClosedProposals: slices.Clone(state.Snapshot.Governance.Closed),
 
 		HasTooFewWorkstations: !state.HasEnoughWorkstations(),
+
+		LoadArtifact: func(digest wire.Digest) []byte { return artifact.Load(node.Store, digest) },
 	}
 	for _, member := range state.Membership.Hospitals[len(state.Committee.Keys):] {
 		inspection.Members = append(inspection.Members, protocol.PeerHealth{

@@ -19,12 +19,17 @@ const (
 
 // File is the content of a query's TOML file. docs/queries.md describes the keys.
 type File struct {
-	Name         string   `toml:"name"`
-	Privacy      string   `toml:"privacy"`
-	Epsilon      float64  `toml:"epsilon"`
-	Delta        float64  `toml:"delta"`
-	Hospitals    []string `toml:"hospitals"`
-	Workstations []string `toml:"workstations"`
+	Name  string `toml:"name"`
+	Study string `toml:"study"`
+	// Model is text, because a round is a number and a digest is not.
+	Model          Category `toml:"model"`
+	CollusionLimit int      `toml:"collusion_limit"`
+	TrainingTime   string   `toml:"training_time"`
+	Privacy        string   `toml:"privacy"`
+	Epsilon        float64  `toml:"epsilon"`
+	Delta          float64  `toml:"delta"`
+	Hospitals      []string `toml:"hospitals"`
+	Workstations   []string `toml:"workstations"`
 
 	MaxRowCount uint32                `toml:"max_rows"`
 	MinCellSize *int                  `toml:"min_cell_size"`
@@ -70,6 +75,8 @@ func (file *File) newDefinition() (*Definition, error) {
 			`"differential" for totals with noise`, file.Privacy)
 	case !definition.IsDifferential && (file.Epsilon != 0 || file.Delta != 0):
 		return nil, errors.New(`epsilon and delta need privacy = "differential"`)
+	case definition.IsDifferential && len(file.Workstations) > 0:
+		return nil, errors.New(`workstations needs privacy = "exact"; with noise, each hospital chooses when it joins`)
 	case definition.IsDifferential && (!(file.Epsilon > 0) || file.MaxRowCount == 0):
 		return nil, errors.New(`privacy = "differential" needs a positive epsilon, and max_rows, the most rows that ` +
 			"one workstation has")

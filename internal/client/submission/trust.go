@@ -145,7 +145,7 @@ func VerifyContent(name string, data []byte, expected wire.Digest) error {
 type Opening struct {
 	protocol.Opening
 	Digest wire.Digest
-	// PreviousRound is the result of GetPreviousRound, or 0 in a task.
+	// PreviousRound is the result of GetPreviousRound. VerifyTask leaves it 0.
 	PreviousRound uint64
 }
 

@@ -9,6 +9,8 @@ import (
 
 // Answer holds the statistics of all questions of a query.
 type Answer struct {
+	// Note states what the values and their intervals mean.
+	Note string `json:"note"`
 	// NoiseDeviation is the standard deviation of the noise in one count, or 0 if the query is exact.
 	NoiseDeviation float64 `json:"noise_deviation,omitempty"`
 	// MinCellSize is 0 unless the query has a smaller count, and all values are therefore protected.
@@ -22,7 +24,7 @@ type Table struct {
 	Name     string `json:"name"`
 	// Keys names the Labels of a row. The first GroupKeyCount are the question's groups.
 	Keys          []string `json:"keys"`
-	GroupKeyCount int      `json:"-"`
+	GroupKeyCount int      `json:"group_key_count"`
 	// Statistics names the Values of a row.
 	Statistics []string `json:"statistics"`
 	Rows       []Row    `json:"rows"`
@@ -52,6 +54,7 @@ func Compute(definition *query.Definition, file []byte, suppressesSmallCells boo
 	if suppressesSmallCells && !definition.IsDifferential && totals.hasCountBelow(definition.MinCellSize) {
 		answer.MinCellSize = definition.MinCellSize
 	}
+	answer.Note = answer.describe()
 	answer.Tables = totals.computeTables(protection(answer.MinCellSize), true)
 	if definition.IsDifferential {
 		totals.simulateIntervals(answer.Tables)

@@ -251,7 +251,7 @@ func TestExportWithoutSmallCellIsExact(t *testing.T) {
 	rows := slices.Repeat(drawRows(1, 200), 10)
 	actual := answerExactly(content, rows, true)
 	if !slices.Equal(actual.FormatCSV(), answerExactly(content, rows, false).FormatCSV()) {
-		t.Errorf("the export differs from the exact answer: %s", actual.Describe())
+		t.Errorf("the export differs from the exact answer: %s", actual.Note)
 	}
 }
 

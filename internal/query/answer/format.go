@@ -15,8 +15,7 @@ import (
 // maxPrintedPointCount limits the rows of a curve in WriteText.
 const maxPrintedPointCount = 20
 
-// Describe states what the values and their intervals mean.
-func (answer *Answer) Describe() string {
+func (answer *Answer) describe() string {
 	switch {
 	case answer.NoiseDeviation > 0:
 		return fmt.Sprintf("The values have noise, with a standard deviation of %.3g in each count. Their 95%% "+

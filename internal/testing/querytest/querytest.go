@@ -156,7 +156,9 @@ func EncodeSums(definition *query.Definition, sums [][]int64) []byte {
 			Data: RequireValue(binary.Append(nil, binary.LittleEndian, sums[index])),
 		})
 	}
-	return RequireValue(safetensors.Encode(&safetensors.File{Tensors: tensors}))
+	return RequireValue(safetensors.Encode(&safetensors.File{
+		Tensors: tensors, Metadata: map[string]string{"fedledger.sample_count": "1"},
+	}))
 }
 
 // NewResult returns the file that the round of an exact query releases for the totals sums.

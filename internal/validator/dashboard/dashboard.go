@@ -60,6 +60,7 @@ func NewHandler(config Config) http.Handler {
 	routes.HandleFunc("GET /readyz", handler.serveReadiness)
 	routes.HandleFunc("GET /metrics", handler.serveMetrics)
 	routes.HandleFunc("GET /api/state", handler.serveState)
+	routes.HandleFunc("GET /api/query", handler.serveQuery)
 	routes.HandleFunc("GET /api/receipt", handler.serveReceipt)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isHostAllowed(request.Host, config.Address) {

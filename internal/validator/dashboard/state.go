@@ -32,6 +32,7 @@ type state struct {
 	Evaluation         evaluationState     `json:"evaluation"`
 	Own                ownHospital         `json:"own"`
 	SuspendedHospitals []string            `json:"suspended_hospitals"`
+	AnsweredQueries    []string            `json:"queries,omitempty"`
 	// Missing describes the round in the query, or by default the latest that was not idle.
 	Missing          missingWorkstations   `json:"missing"`
 	RepeatedDropouts []repeatedDropout     `json:"repeated_dropouts"`
@@ -70,6 +71,7 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		if len(observed.studies) > 1 {
 			body.Studies = observed.studies
 		}
+		body.AnsweredQueries = listAnsweredQueryNames(inspection)
 		body.recentRounds = observed.recentRounds
 		body.Notices = listNotices(observed)
 		body.Missing = listMissing(inspection, selectRound(request.URL.Query().Get("round"), body.Results))

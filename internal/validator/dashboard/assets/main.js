@@ -5,6 +5,7 @@ import { renderEvaluation } from "./evaluation.js";
 import { renderFindings, renderNorms } from "./investigations.js";
 import { renderOwnHospital, renderProposals, renderResources } from "./own_hospital.js";
 import { renderCredits, renderHeader, renderNotices, renderPlots, renderRound, renderValidators } from "./panels.js";
+import { renderQueries } from "./queries.js";
 import { clearReceipt, lookUpReceipt } from "./receipt.js";
 import { LatestRequest } from "./request.js";
 import { renderMissing, renderPastRounds, renderRepeatedDropouts } from "./rounds.js";
@@ -15,6 +16,7 @@ const pollIntervalMillis = 1000;
 const renderers = [
   renderHeader, renderRound, renderValidators, renderProposals, renderStudies, renderOwnHospital, renderMissing, renderPastRounds,
   renderResources, renderRepeatedDropouts, renderWaits, renderPlots, renderNorms, renderFindings, renderEvaluation, renderCredits,
+  renderQueries,
 ];
 
 const stateRequest = new LatestRequest();

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tavora.example/fedledger/audit"
+	"tavora.example/fedledger/internal/query"
+	"tavora.example/fedledger/internal/query/answer"
+	"tavora.example/fedledger/internal/wire"
+)
+
+const queryPollInterval = 250 * time.Millisecond
+
+func newQueryCommand() *cobra.Command {
+	return newGroupCommand("query", "Read the answers to queries", newQueryResultCommand())
+}
+
+// queryResult is the JSON output of "query result" and "audit query".
+type queryResult struct {
+	Name string `json:"query"`
+	// Digest is that of the file of totals, which the log names as the query's model.
+	Digest wire.Digest `json:"result_digest"`
+	*answer.Answer
+}
+
+// answerFormatter turns a query's verified totals into a report.
+type answerFormatter func(name string, definition *query.Definition, file []byte) (*report, error)
+
+// addAnswerFlags follows the addition of --json to command.
+func addAnswerFlags(command *cobra.Command) answerFormatter {
+	flags := command.Flags()
+	isCSV := flags.Bool("csv", false, "print CSV, with one line for each value")
+	isUnsuppressed := flags.Bool("unsuppressed", false, "keep the small cells and exact values in CSV and JSON")
+	command.MarkFlagsMutuallyExclusive("csv", "json")
+	return func(name string, definition *query.Definition, file []byte) (*report, error) {
+		isJSON, _ := flags.GetBool("json") // The flag exists.
+		computed, err := answer.Compute(definition, file, (isJSON || *isCSV) && !*isUnsuppressed)
+		if err != nil {
+			return nil, outputError{err}
+		}
+		if *isCSV {
+			command.PrintErrln(computed.Note)
+			_, err := command.OutOrStdout().Write(computed.FormatCSV())
+			return nil, err
+		}
+		result := queryResult{name, wire.HashBytes(file), computed}
+		return &report{result, func(table io.Writer) {
+			fmt.Fprintf(table, "query %s, verified result %v\n%s\n", name, result.Digest, computed.Note)
+			computed.WriteText(table)
+		}}, nil
+	}
+}
+
+func newQueryResultCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "result NAME", Short: "Verify a query's totals against the log, and print its statistics",
+		Args: cobra.ExactArgs(1),
+	}
+	var formatAnswer answerFormatter
+	waits := command.Flags().Bool("wait", false, "wait for the answer, up to --timeout")
+	configureModelCommand(command, func(ctx context.Context, source *modelSource, arguments []string) (*report, error) {
+		definition, file, err := source.fetchTotals(ctx, *waits)
+		if err != nil {
+			return nil, err
+		}
+		return formatAnswer(arguments[0], definition, file)
+	})
+	command.Flag("study").Hidden = true
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		return command.Flags().Set("study", arguments[0])
+	}
+	formatAnswer = addAnswerFlags(command)
+	return command
+}
+
+// fetchTotals returns the definition and the result that the certified task of the source's query names.
+func (source *modelSource) fetchTotals(ctx context.Context, waits bool) (*query.Definition, []byte, error) {
+	terms := source.opening.Terms
+	if terms == nil || terms.Query == nil {
+		return nil, nil, outputError{fmt.Errorf("study %q is no query, or this key may not read it", source.studyName)}
+	}
+	for waits && !source.opening.IsEnded {
+		select {
+		case <-ctx.Done():
+			return nil, nil, fmt.Errorf("%w; without --wait, the command says why there is no answer",
+				context.Cause(ctx))
+		case <-time.After(queryPollInterval):
+		}
+		if err := source.fetchOpening(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	if source.opening.AppliedRoundCount == 0 {
+		return nil, nil, source.explainMissingAnswer(ctx)
+	}
+	definition, err := decodeQuery(terms.Query, terms.Manifest)
+	if err != nil {
+		return nil, nil, outputError{err}
+	}
+	file, err := source.GetModel(ctx, source.opening.Model)
+	return definition, file, err
+}
+
+func (source *modelSource) explainMissingAnswer(ctx context.Context) error {
+	state := "has no answer yet"
+	if source.opening.IsEnded {
+		state = "has ended without an answer"
+	}
+	if source.opening.PreviousRound == 0 {
+		return fmt.Errorf("query %[1]q %[2]s and has had no round; 'fedledger study show %[1]s' lists who has joined",
+			source.studyName, state)
+	}
+	result, err := source.GetResult(ctx, source.opening.PreviousRound)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("query %q %s; its round %d has the outcome %s: %s", source.studyName, state, result.Round,
+		result.Outcome, cmp.Or(result.AbortReason, "its totals were not applied"))
+}
+
+func newAuditQueryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "query FILE DIRECTORY", Short: "Verify a copy of the log, and print the statistics of a query's totals",
+		Long: "Verify a copy of the log, and print the statistics of the totals in FILE, which is from\n" +
+			"'fedledger model export FILE --study QUERY'.",
+		Args: cobra.ExactArgs(2),
+	}
+	var formatAnswer answerFormatter
+	configureWitnessedCommand(command, func(genesis *audit.Genesis, paths []string) (*report, error) {
+		file, err := readModelFile(paths[0])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", paths[0], err)
+		}
+		lineage, err := audit.TraceLineage(command.Context(), genesis, paths[1], file)
+		if err != nil {
+			return nil, err
+		}
+		step := lineage.Steps[len(lineage.Steps)-1]
+		if step.Query == nil {
+			return nil, fmt.Errorf("%s is a model of study %q, expected the result of a query", paths[0], step.Study)
+		}
+		definition, err := query.Decode(step.Query)
+		if err != nil {
+			return nil, err
+		}
+		return formatAnswer(step.Study, definition, file)
+	})
+	formatAnswer = addAnswerFlags(command)
+	return command
+}

@@ -1,0 +1,69 @@
+"""Reads a workstation's table from a CSV or Parquet file."""
+
+import csv
+import functools
+from collections.abc import Collection
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute
+import pyarrow.csv
+import pyarrow.parquet
+
+from fedledger._sums import DataError, find_column, normalize_text
+
+_DELIMITERS = ",;\t|"
+_MAX_HEADER_LENGTH = 1 << 20
+
+
+def read_table(path: Path, sources: Collection[str], encoding: str = "utf-8") -> pd.DataFrame:
+    """Return the columns `sources`. The index is the row's number in a spreadsheet, without blank lines."""
+    with path.open("rb") as file:
+        is_parquet = file.read(4) == b"PAR1"
+    try:
+        return _read_parquet(path, sources) if is_parquet else _read_csv(path, sources, encoding)
+    except UnicodeError as error:
+        raise DataError(f"the file is not {encoding} text; give its --encoding, or save it as UTF-8 CSV") from error
+    except (pa.ArrowInvalid, csv.Error) as error:
+        raise DataError(str(error)) from error
+
+
+def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
+    with pyarrow.parquet.ParquetFile(path) as file:
+        names = file.schema_arrow.names
+        table = file.read(sorted({names[find_column(names, source)] for source in sources}))
+    frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype, ignore_metadata=True)
+    return frame.set_axis(range(1, len(frame) + 1))
+
+
+def _read_csv(path: Path, sources: Collection[str], encoding: str) -> pd.DataFrame:
+    with path.open(encoding=encoding, newline="") as file:
+        header = file.readline(_MAX_HEADER_LENGTH).removeprefix("\ufeff")
+        while file.read(1 << 24):  # Arrow would report an invalid byte as a conversion error of some column.
+            pass
+    if not header.strip():
+        raise DataError("the first line is empty, expected the names of the columns")
+    keys = {normalize_text(source) for source in sources}
+    names_by_delimiter = {delimiter: next(csv.reader([header], delimiter=delimiter)) for delimiter in _DELIMITERS}
+    delimiter, names = max(
+        names_by_delimiter.items(), key=lambda item: (len(keys & set(map(normalize_text, item[1]))), len(item[1]))
+    )
+    positions = sorted({find_column(names, source) for source in sources})
+    # The reader of pandas would fill up a short row with missing values. Arrow's refuses it.
+    labels = [str(position) for position in range(len(names))]
+    table = pyarrow.csv.read_csv(
+        path,
+        pyarrow.csv.ReadOptions(column_names=labels, encoding=encoding, use_threads=False),  # Errors name the row.
+        pyarrow.csv.ParseOptions(
+            delimiter=delimiter,
+            newlines_in_values=True,
+            invalid_row_handler=lambda row: "error" if row.text.strip() else "skip",
+        ),
+        pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(labels, pa.string())),
+    ).slice(1)
+    # Spreadsheets write an unused row as a line of delimiters, which is no patient.
+    has_text = [pyarrow.compute.not_equal(pyarrow.compute.utf8_trim_whitespace(column), "") for column in table.columns]
+    frame: pd.DataFrame = table.select(positions).to_pandas(types_mapper=pd.ArrowDtype)
+    frame = frame.set_axis([names[position] for position in positions], axis="columns")
+    return frame.set_axis(range(2, len(table) + 2)).loc[functools.reduce(pyarrow.compute.or_, has_text).to_numpy()]
