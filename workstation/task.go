@@ -208,23 +208,31 @@ func (task *Task) getTerms() *membership.Terms {
 }
 
 // GetQuery returns the definition of a query, which the caller must not modify, or nil.
-func (task *Task) GetQuery() []byte {
-	return cmp.Or(task.getTerms().Query, &membership.Query{}).Definition
+func (task *Task) GetQuery() []byte { return task.getQueryTerms().Definition }
+
+func (task *Task) getQueryTerms() *membership.Query {
+	return cmp.Or(task.getTerms().Query, &membership.Query{})
+}
+
+// GetEvaluatedModelDigest returns the hexadecimal SHA-256 hash of the model that a query evaluates, or "".
+func (task *Task) GetEvaluatedModelDigest() string {
+	return formatOptionalDigest(task.getQueryTerms().EvaluatedModel)
 }
 
 // GetEvaluatedModel downloads and verifies the safetensors file that a query evaluates, or returns nil.
 func (task *Task) GetEvaluatedModel(ctx context.Context) ([]byte, error) {
-	terms := task.getTerms()
-	digest := cmp.Or(terms.Query, &membership.Query{}).EvaluatedModel
-	return task.downloadArtifact(ctx, "get the evaluated model", digest, terms.EvaluatedSizeBytes)
+	digest := task.getQueryTerms().EvaluatedModel
+	return task.downloadArtifact(ctx, "get the evaluated model", digest, task.getTerms().EvaluatedSizeBytes)
 }
 
 // GetTrainerDigest returns the hexadecimal SHA-256 hash of the trainer's archive in the terms, or "".
-func (task *Task) GetTrainerDigest() string {
-	if digest := task.getTerms().Trainer; digest != (wire.Digest{}) {
-		return digest.String()
+func (task *Task) GetTrainerDigest() string { return formatOptionalDigest(task.getTerms().Trainer) }
+
+func formatOptionalDigest(digest wire.Digest) string {
+	if digest == (wire.Digest{}) {
+		return ""
 	}
-	return ""
+	return digest.String()
 }
 
 // GetTrainerArchive downloads and verifies the archive of GetTrainerDigest, or returns nil if there is none. It fails

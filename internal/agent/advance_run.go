@@ -86,7 +86,7 @@ func (agent *agent) trainInAdvance(ctx context.Context, run *advanceRun, isLast 
 	offered.deadline = run.task.GetDueTime()
 	offered.isLast = isLast
 	offered.uploadDeadline = &atomic.Pointer[time.Time]{}
-	_, release, err := agent.reserveTrainer(ctx)
+	_, release, err := agent.reserveTrainer(ctx, run.task)
 	defer release()
 	if err != nil {
 		return nil, err

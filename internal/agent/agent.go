@@ -22,8 +22,12 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-// refusalRetryDelay separates requests that validators refuse, as they do until the key is enrolled.
-const refusalRetryDelay = 10 * time.Second
+const (
+	// refusalRetryDelay separates requests that validators refuse, as they do until the key is enrolled.
+	refusalRetryDelay = 10 * time.Second
+	// studyRetryDelay replaces it in a study, whose first round can open as soon as the hospital has joined.
+	studyRetryDelay = time.Second
+)
 
 // agent serves one study.
 type agent struct {
@@ -231,15 +235,17 @@ func (agent *agent) waitAfterRefusal(ctx context.Context, err error) error {
 		return err
 	}
 	message, level := "the agent cannot continue", slog.LevelError
+	retryDelay := refusalRetryDelay
 	if _, isRefusal := errors.AsType[*workstation.OutcomeError](err); isRefusal {
 		message = "validators refuse this workstation"
 		if agent.Study != "" {
 			level = slog.LevelDebug // A hospital may join later or leave, and recordStudyState has logged the reason.
+			retryDelay = studyRetryDelay
 		}
 	}
-	agent.logger.Log(ctx, level, message, "error", err, "retry_delay", refusalRetryDelay)
+	agent.logger.Log(ctx, level, message, "error", err, "retry_delay", retryDelay)
 	select {
-	case <-time.After(refusalRetryDelay):
+	case <-time.After(retryDelay):
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

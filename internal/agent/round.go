@@ -210,7 +210,7 @@ func (work *participation) contribute() error {
 		}
 	} else if work.held == nil {
 		var err error
-		hasReturned, work.releaseTrainer, err = work.reserveTrainer(work.roundContext)
+		hasReturned, work.releaseTrainer, err = work.reserveTrainer(work.roundContext, work.round.Task)
 		if err != nil {
 			return work.newFailure(OutcomeAbsent, err.Error())
 		}

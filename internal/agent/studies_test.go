@@ -23,6 +23,7 @@ import (
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
@@ -65,6 +66,11 @@ func (cluster *studyCluster) createStudy(
 	requireNoError(cluster.t, err)
 	file, err = manifest.Canonicalize(file)
 	requireNoError(cluster.t, err)
+	if plan.Query != nil {
+		sums := model.TensorSpec{Name: "count", DType: safetensors.I64, Shape: []int{1}, Rule: model.Summed, Bound: 1}
+		manifest = &model.Manifest{Tensors: []model.TensorSpec{sums}, MaxRowCount: 10}
+		file = manifest.NewZeroFile()
+	}
 	values := map[string]string{"privacy": "exact", "norm_limit": fmt.Sprint(testNormLimit)}
 	maps.Copy(values, settings)
 	parsed, err := membership.NewStudySettings(new(membership.GetDefaultSettings("exact")), manifest, values)
@@ -474,6 +480,48 @@ func TestSecondDirectoryWithTheSameKeyHasNoNewBudget(t *testing.T) {
 			if actual := len(cluster.listRecords(0, name, workstation.OutcomeFinalized)); actual != expected {
 				t.Errorf("study %q has %d credits, expected %d", name, actual, expected)
 			}
+		}
+	})
+}
+
+func TestQueryDoesNotWaitForTheTrainerOfAnotherStudy(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		cluster.createStudy(membership.Plan{Name: "lung"}, map[string]string{"training_time": "1h"}, nil, 0, 1, 2, 3)
+		genesis, err := cluster.layout.LoadGenesis()
+		requireNoError(t, err)
+		query := &membership.Query{Definition: []byte("{}")}
+		for _, enrolled := range genesis.Membership.Workstations {
+			query.Workstations = append(query.Workstations, enrolled.Name)
+		}
+		cluster.createStudy(membership.Plan{Name: "ages", RoundLimit: 1, Query: query},
+			map[string]string{"training_time": testTrainingTime.String()}, nil, 0, 1, 2)
+		for index := range hospitalCount {
+			cluster.appendConfig(index, "[studies.lung]\n[studies.ages]\n"+
+				`command = ['sh', '-c', 'cp "$FEDLEDGER_INPUT" "$FEDLEDGER_OUTPUT"']`)
+			cluster.startStudyAgent(index, Options{})
+			_, _, err := cluster.connectTrainer(index, "lung").fetchTask(t.Context(), 0)
+			requireNoError(t, err)
+		}
+		cluster.submitConsent("ages", 3, false)
+		cluster.waitForCredits(0, "ages", 1)
+	})
+}
+
+func TestAgentThatWasRefusedIsCreditedInTheFirstRoundAfterItsJoin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		cluster.applyChange(governance.Change{Kind: governance.PauseTraining})
+		cluster.createStudy(membership.Plan{Name: "lung", RoundLimit: 1}, nil, nil, 0, 1)
+		cluster.startStudyWorkstations("lung", 0, 1)
+		cluster.waitForState(0, "lung", stateWaiting)
+		cluster.waitForState(1, "lung", stateWaiting)
+		cluster.startStudyWorkstations("lung", 2)
+		cluster.waitForState(2, "lung", "not joined")
+		cluster.submitConsent("lung", 2, false)
+		cluster.waitForCredits(0, "lung", 1)
+		if records := cluster.listRecords(0, "lung", workstation.OutcomeRoundAborted); len(records) > 0 {
+			t.Errorf("round %d has aborted: %s", records[0].Round, records[0].Reason)
 		}
 	})
 }

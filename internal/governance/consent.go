@@ -33,12 +33,26 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 			view.GetName(), view.TermsDigest, consent.Terms)
 	}
 	if query := view.GetQuery(); query != nil && query.EvaluatedModel != (wire.Digest{}) {
-		if source := view.SelectStudy(query.EvaluatedStudy); !source.HasJoined(hospital.Name) {
-			return fmt.Errorf("the query evaluates a model of study %q, which hospital %q has not joined",
-				source.GetName(), hospital.Name)
+		if err := checkEvaluators(view.SelectStudy(query.EvaluatedStudy), hospital.Name, consent); err != nil {
+			return err
 		}
 	}
 	return executor.checkChosenWorkstations(view, hospital.Name, consent)
+}
+
+// checkEvaluators requires that each workstation of consent, which joins a query, may read the models of source.
+func checkEvaluators(source *membership.Membership, hospital string, consent *membership.Consent) error {
+	readers := source.Consents[hospital].Workstations
+	isOutsider := func(name string) bool { return !slices.Contains(readers, name) }
+	switch {
+	case !source.HasJoined(hospital):
+		return fmt.Errorf("the query evaluates a model of study %q, which hospital %q has not joined",
+			source.GetName(), hospital)
+	case len(readers) > 0 && (len(consent.Workstations) == 0 || slices.ContainsFunc(consent.Workstations, isOutsider)):
+		return fmt.Errorf("the query evaluates a model of study %q, which hospital %q has joined only with %q; name "+
+			"workstations among those", source.GetName(), hospital, readers)
+	}
+	return nil
 }
 
 func (executor *Executor) checkChosenWorkstations(

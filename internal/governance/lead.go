@@ -12,6 +12,10 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// maxLeadRollbackCount bounds the disk and snapshot space that one hospital can claim, because validators keep the
+// replaced and the restored model of each rollback for ever.
+const maxLeadRollbackCount = 32
+
 // leadChange waits for the end of the round, where it follows the proposals and is checked again.
 type leadChange struct {
 	hospital string
@@ -62,6 +66,7 @@ func (executor *Executor) applyLeadChange(
 		study.IsPausedByLead = change.Kind == PauseTraining
 	case change.Kind == RollBack && study.GetQuery() == nil:
 		err = executor.checkLeadRollback(&study, change)
+		study.RollbackCount++
 	case change.Kind == EndStudy && study.GetQuery() != nil:
 		study.IsEnded = true
 	default:
@@ -77,6 +82,10 @@ func (executor *Executor) applyLeadChange(
 func (executor *Executor) checkLeadRollback(study *membership.Study, change *Change) error {
 	if len(change.Settings) > 0 || change.ManifestDigest != study.Terms.Manifest {
 		return errors.New("the rollback changes a setting or the manifest, which needs a quorum")
+	}
+	if study.RollbackCount >= maxLeadRollbackCount {
+		return fmt.Errorf("the lead has rolled study %q back %d times, and another needs a quorum",
+			study.GetName(), study.RollbackCount)
 	}
 	return executor.checkRollback(change)
 }

@@ -8,11 +8,14 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// ListProposedPins returns the models that open proposals would pin. They must be retained until the decision.
+// ListProposedPins returns the models that open proposals would pin or evaluate. They must be retained until the
+// decision.
 func (state *State) ListProposedPins() (digests []wire.Digest) {
 	for _, proposal := range state.Open {
 		if proposal.Change.Kind == PinModel {
 			digests = append(digests, proposal.Change.Model)
+		} else if plan := proposal.Change.Plan; plan != nil && plan.Query != nil {
+			digests = append(digests, plan.Query.EvaluatedModel)
 		}
 	}
 	return digests

@@ -105,7 +105,8 @@ func (action *Action) checkCohortKeys(members *membership.Membership, idsByName 
 		}
 	}
 	for _, study := range members.ListStudies() {
-		if study.IsEnded || len(rekeyedNames) == 0 {
+		// A query has one release. A lead could otherwise name any hospital's workstations, and so freeze their keys.
+		if study.IsEnded || study.GetQuery() != nil || len(rekeyedNames) == 0 {
 			continue
 		}
 		cohort := study.ListCohort()

@@ -164,14 +164,19 @@ func (executor *Executor) applyStudyChange(
 	return replaceStudy(members, study), nil
 }
 
-// newDeletedStudy keeps the name, and what checkExactCohort needs.
+// newDeletedStudy keeps the name, and what checkExactCohort needs. Released cohorts are identical or disjoint, so with
+// one copy of each, all deleted queries together name a workstation at most once.
 func newDeletedStudy(view *membership.Membership) (membership.Study, error) {
 	if !view.IsEnded || len(view.PinnedModels)+len(view.ListEvaluatedModels(view.GetID())) > 0 {
 		return membership.Study{}, fmt.Errorf("study %q is active, or has a model that is pinned or being evaluated, "+
 			"expected an ended one without those", view.GetName())
 	}
 	terms := &membership.Terms{Study: view.GetID(), Plan: membership.Plan{Name: view.GetName()}}
-	if query := view.GetQuery(); query != nil && len(query.Workstations) > 0 {
+	cohort := view.ListCohort()
+	isKept := slices.ContainsFunc(view.Studies, func(other *wire.Immutable[membership.Study]) bool {
+		return other.Get().IsDeleted && slices.Equal(other.Get().ListCohort(), cohort)
+	})
+	if query := view.GetQuery(); query != nil && len(cohort) > 0 && view.HasReleased && !isKept {
 		terms.Participants = view.Terms.Participants
 		terms.Query = &membership.Query{Workstations: query.Workstations}
 	}

@@ -29,8 +29,9 @@ type Study struct {
 	Consents map[string]Consent `json:"-" cbor:"consents,omitempty"`
 	// IsPausedByLead is separate from IsPaused, so that the lead cannot end a quorum's pause.
 	IsPausedByLead bool `json:"-" cbor:"paused_by_lead,omitempty"`
-	// QueryCount counts the queries that the lead has created without a vote.
-	QueryCount int `json:"-" cbor:"query_count,omitempty"`
+	// QueryCount and RollbackCount count the lead's queries and rollbacks without a vote.
+	QueryCount    int `json:"-" cbor:"query_count,omitempty"`
+	RollbackCount int `json:"-" cbor:"rollback_count,omitempty"`
 	// HasReleased is set by the first round that is published or fails.
 	HasReleased bool `json:"-" cbor:"released,omitempty"`
 	// IsEnded is final. A deleted study has ended, and keeps no model.

@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -204,4 +205,72 @@ func TestEvaluatedModelIsRetainedAndReachesOnlyItsStudysHospitals(t *testing.T) 
 			ledger.applyLeadChange(governance.Change{Kind: governance.EndStudy, Study: 2})
 		}
 	}
+}
+
+func TestProposedEvaluationKeepsItsModelUntilTheVote(t *testing.T) {
+	ledger := newLungLedger(t, values{"privacy": "exact", "retained_rounds": "2"})
+	ledger.publishRound(1)
+	query := newQueryChange("auroc", lungHospitals, true)
+	query.Plan.Query.EvaluatedStudy = 1
+	query.Plan.Query.EvaluatedModel = ledger.StudyState.Model
+	proposal := ledger.requireOutcome(0, newProposal(query), "").Proposal
+	for range 5 {
+		ledger.advanceTime(time.Second)
+		ledger.publishRound(1)
+	}
+	ledger.approveProposal(proposal)
+	ledger.endForChange()
+	requireText(t, "the reason", findLast[auditlog.Decision](ledger, "decision").Reason, "")
+}
+
+func TestEvaluatedModelReachesOnlyItsStudysWorkstations(t *testing.T) {
+	ledger := newLungLedger(t, newExactSettings())
+	joinWith := func(id membership.StudyID, expected string, workstations ...string) {
+		t.Helper()
+		consent := ledger.newConsent(1, id)
+		consent.Workstations = workstations
+		ledger.requireOutcome(1, ledger.signConsent(1, consent), expected)
+	}
+	joinWith(1, "", "h1-0")
+	query := newQueryChange("auroc", lungHospitals, true)
+	query.Plan.Query.EvaluatedStudy = 1
+	query.Plan.Query.EvaluatedModel = ledger.StudyState.Model
+	ledger.applyChange(query)
+	joinWith(2, `only with ["h1-0"]`)
+	joinWith(2, `only with ["h1-0"]`, "h1-0", "h1-1")
+	joinWith(2, "", "h1-0")
+}
+
+func TestLeadsQueryKeepsNoHospitalFromReplacingAKey(t *testing.T) {
+	ledger := newLungLedger(t, newExactSettings())
+	ledger.applyLeadChange(newLeadQuery("ages", false))
+	enrollment := governance.Enrollment{Name: "h1-0", Key: deriveKey("replacement").GetPublicKey(), MaxSampleCount: 10}
+	ledger.requireOutcome(1, governance.Action{Enroll: []governance.Enrollment{enrollment}}, "")
+}
+
+// A workstation charges its budget for each upload, and the budget of a query has room for one.
+func TestQueryWithNoiseEndsOnceItsWorkstationsHavePaid(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.startStudy(newQueryChange("ages", []int{0, 1, 2, 3}, true))
+	ledger.sendNotices(protocol.PayloadRosterNotice)
+	requireEqual(t, "IsEnded after a round without a roster", ledger.getStudy(1).Membership.IsEnded, false)
+	ledger.sealFullRoster()
+	requireText(t, "the abort reason", ledger.closeUploads("h3"), "too little noise")
+	requireEqual(t, "IsEnded after aborted uploads", ledger.getStudy(1).Membership.IsEnded, true)
+}
+
+func TestDeletedQueriesKeepEachReleasedCohortOnce(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	for index, name := range []string{"withdrawn", "first", "second", "third"} {
+		id := ledger.startStudy(newQueryChange(name, []int{0, 1, 2, 3}, false))
+		if index == 0 {
+			ledger.applyChange(governance.Change{Kind: governance.EndStudy, Study: id})
+		} else {
+			ledger.publishRound(id)
+		}
+		ledger.applyChange(governance.Change{Kind: governance.DeleteStudy, Study: id})
+	}
+	requireEqual(t, "the number of cohorts in the snapshot",
+		bytes.Count(wire.Encode(ledger.Membership.Studies), []byte("h3-0")), 1)
+	ledger.requireOutcome(0, newProposal(newQueryChange("subset", []int{0, 1, 2}, false)), "could expose a hospital")
 }

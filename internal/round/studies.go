@@ -91,7 +91,12 @@ func (state *State) updateStudyRecord(next *Snapshot, view StudyView) {
 	if terms := study.Terms; terms != nil && terms.RoundLimit != 0 && view.ReleaseCount >= terms.RoundLimit {
 		study.IsEnded = true
 	}
-	if study.GetID() == state.Study.GetID() && state.Result.IsSkipped() && !state.Roster.HasTwoLayers() {
+	hadRoster := study.GetID() == state.Study.GetID() && state.Roster != nil
+	if hadRoster && study.GetQuery() != nil && study.Settings.IsDifferential() {
+		// Even after an abort, the workstations that have uploaded have no budget for another round.
+		study.IsEnded = true
+	}
+	if hadRoster && state.Result.IsSkipped() && !state.Roster.HasTwoLayers() {
 		// Nobody can name the source of this aggregate, so all later rounds of the study carry evidence.
 		study.Settings.MaskLayerCount = escrow.MaxMaskLayerCount
 	}

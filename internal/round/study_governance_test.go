@@ -409,3 +409,22 @@ func TestProposalHasAReasonOldValuesAndRejections(t *testing.T) {
 	ledger.endForChange()
 	requireEqual(t, "epochs", ledger.Study.Configuration["epochs"], "2")
 }
+
+// Each rollback keeps two models for ever, on each validator's disk and in each snapshot.
+func TestLeadCannotMakeValidatorsKeepModelsWithoutLimit(t *testing.T) {
+	ledger := newLungLedger(t, values{"privacy": "exact", "retained_rounds": "2"})
+	ledger.skipsChecks = true
+	rollback := governance.NewLeadRollback(1, ledger.Models[0].GetReference())
+	for range 200 {
+		ledger.submit(0, governance.Action{Lead: &rollback})
+		ledger.publishRound(1)
+	}
+	if count := len(ledger.Models); count > 70 {
+		t.Errorf("the study retains %d models, expected at most 70", count)
+	}
+	ledger.requireOutcome(0, governance.Action{Lead: &rollback}, "another needs a quorum")
+	first := ledger.Models[0]
+	rollback = governance.NewRollbackChange(first.GetReference(), &ledger.Study.Manifest, first.Optimizer)
+	rollback.Study = 1
+	ledger.applyChange(rollback)
+}

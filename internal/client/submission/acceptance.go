@@ -50,7 +50,7 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 			trust.hospitalKey = source.getFirstAcceptance(opening).Key
 			trust.revision++
 		}
-		return checkConsent(opening, source, trust.hospitalKey)
+		return trust.checkConsentLocked(opening, source)
 	}
 	pinned := trust.acceptance
 	if !pinned.IsSigned() {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -54,9 +53,9 @@ func (opening *Opening) IsSameTask(other *Opening) bool {
 		opening.Model == other.Model
 }
 
-// checkConsent is CheckAcceptance for a study with terms. A quorum can certify any terms and replace the hospital's
-// key, so only a signature by knownKey or source.ConfirmedKey counts.
-func checkConsent(opening *Opening, source AcceptanceSource, knownKey identity.PublicKey) error {
+// checkConsentLocked is CheckAcceptance for a study with terms. A quorum can certify any terms and replace the
+// hospital's key, so a key other than the known or the confirmed one can only renew the consent that one of those gave.
+func (trust *Trust) checkConsentLocked(opening *Opening, source AcceptanceSource) error {
 	terms := opening.Terms
 	consent := opening.Consents[source.Hospital]
 	ledger := opening.Domain.Ledger
@@ -65,13 +64,17 @@ func checkConsent(opening *Opening, source AcceptanceSource, knownKey identity.P
 	case consent.HasLeft || consent.Terms != terms.ComputeDigest(ledger) || !consent.Verify(ledger):
 		return fmt.Errorf("hospital %q has not joined the current terms of study %q; its operator can run "+
 			"'fedledger study join %[2]s'", source.Hospital, terms.Name)
-	case consent.Key != knownKey && consent.Key != source.ConfirmedKey:
+	case consent.Key != trust.hospitalKey && consent.Key != source.ConfirmedKey && consent.Terms != trust.joinedTerms:
 		return fmt.Errorf("study %q is joined by %s", terms.Name, describeUnknownKey(consent.Key, source.Hospital))
 	case !consent.IncludesWorkstation(source.Workstation):
 		return fmt.Errorf("hospital %q has joined study %q without workstation %q",
 			source.Hospital, terms.Name, source.Workstation)
 	case opening.Settings.GetPolicy() != terms.Policy || manifestDigest != terms.Manifest:
 		return fmt.Errorf("the policy or the model's tensors differ from the terms of study %q", terms.Name)
+	}
+	if trust.joinedTerms != consent.Terms {
+		trust.joinedTerms = consent.Terms
+		trust.revision++
 	}
 	if obstacle := opening.GetMembership().DescribePrivacyObstacle(source.Hospital); obstacle != "" {
 		return errors.New(obstacle)

@@ -87,3 +87,48 @@ func TestRosterMustKeepToTheTerms(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedKeyMayJoinOnlyWhatTheKnownKeyHasJoined(t *testing.T) {
+	ownKey := identity.NewKeyFromSeed(wire.Digest{1})
+	newKey := identity.NewKeyFromSeed(wire.Digest{2})
+	ledger := wire.Digest{3}
+	hospitals := []membership.Hospital{{Name: "own", Key: ownKey.GetPublicKey()}}
+	settings := membership.Settings{Privacy: membership.PrivacyExact}
+	founding := &membership.Membership{Hospitals: hospitals, Study: membership.Study{Settings: settings}}
+	committee := membership.NewCommittee(ledger, membership.FirstEpoch, hospitals)
+	trust := NewTrust(committee, hospitals)
+	for index, step := range []struct {
+		key                   *identity.PrivateKey
+		version               uint64
+		workstation, expected string
+	}{
+		{newKey, 1, "ct", "hospital_key"},
+		{ownKey, 1, "mri", "without workstation"},
+		{newKey, 1, "ct", "hospital_key"},
+		{ownKey, 1, "ct", ""},
+		{newKey, 1, "ct", ""},
+		{newKey, 2, "ct", "hospital_key"},
+	} {
+		terms := &membership.Terms{
+			Study: 1, Version: step.version, Policy: settings.GetPolicy(),
+			Manifest: wire.HashBytes(wire.Encode(&model.Manifest{})),
+		}
+		consent := membership.Consent{
+			Study: 1, Terms: terms.ComputeDigest(ledger), Workstations: []string{step.workstation},
+		}
+		consent.Sign(step.key, ledger)
+		opening := &Opening{Opening: protocol.Opening{
+			Domain: committee.GetDomain(1), Hospitals: hospitals, Settings: settings, Terms: terms,
+			Consents: map[string]membership.Consent{"own": consent},
+		}}
+		err := trust.CheckAcceptance(opening, AcceptanceSource{Hospital: "own", Workstation: "ct", Founding: founding})
+		if (err == nil) != (step.expected == "") || err != nil && !strings.Contains(err.Error(), step.expected) {
+			t.Errorf("step %d: the refusal is %v, expected %q", index, err, step.expected)
+		}
+		state, _ := trust.MarshalState(0)
+		trust = NewTrust(committee, hospitals)
+		if err := trust.RestoreState(state); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type Trust struct {
 	acceptance membership.Acceptance
 	// hospitalKey is the key that may join a study: the first that this workstation has known, or that of acceptance.
 	hospitalKey identity.PublicKey
+	// joinedTerms is the digest of the latest terms that a trusted key has joined with this workstation.
+	joinedTerms wire.Digest
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
 }

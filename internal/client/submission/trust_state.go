@@ -45,6 +45,7 @@ type trustState struct {
 	FormerAddresses []auditlog.EpochValidator `json:"former_addresses,omitempty"`
 	Acceptance      membership.Acceptance     `json:"acceptance,omitzero"`
 	HospitalKey     identity.PublicKey        `json:"hospital_key,omitzero"`
+	JoinedTerms     wire.Digest               `json:"joined_terms,omitzero"`
 }
 
 // MarshalState returns the argument of RestoreState and its revision, or nil if that is still knownRevision.
@@ -59,7 +60,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), CertifiedName: trust.certifiedName,
 		Standbys: trust.standbys, Opening: trust.opening.proof, FormerAddresses: trust.formerAddresses,
-		Acceptance: trust.acceptance, HospitalKey: trust.hospitalKey,
+		Acceptance: trust.acceptance, HospitalKey: trust.hospitalKey, JoinedTerms: trust.joinedTerms,
 	}
 	if len(trust.pins) > 0 {
 		current.Receipt, current.LaterPins = trust.pins[0], trust.pins[1:]
@@ -123,6 +124,7 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	trust.standbys = state.Standbys
 	trust.acceptance = state.Acceptance
 	trust.hospitalKey = cmp.Or(state.HospitalKey, state.Acceptance.Key)
+	trust.joinedTerms = state.JoinedTerms
 	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)
 	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators

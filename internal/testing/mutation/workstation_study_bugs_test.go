@@ -8,7 +8,7 @@ var workstationStudyBugs = []bug{{
 	detectors:   []string{"client/submission.TestQuorumCannotJoinAStudyForAHospital"},
 }, {
 	name: "study: any key joins for a hospital", file: "client/submission/task.go",
-	original: "case consent.Key != knownKey &&", replacement: "case false && consent.Key != knownKey &&",
+	original: "case consent.Key != trust.hospitalKey", replacement: "case false && consent.Key != trust.hospitalKey",
 	detectors: []string{"client/submission.TestQuorumCannotJoinAStudyForAHospital"},
 }, {
 	name: "study: any delivered trainer runs", file: "agent/study.go",

@@ -71,6 +71,12 @@ func (study *studyHistory) countReleases() (count uint64) {
 	return count
 }
 
+// isQueryPaid reports a query with noise whose workstations have spent their budget, with or without a release.
+func (study *studyHistory) isQueryPaid() bool {
+	return study.IsQuery && study.Privacy == membership.PrivacyDifferential &&
+		slices.ContainsFunc(study.rounds, func(round *roundHistory) bool { return round.roster != nil })
+}
+
 // findConsent returns the answer of hospital to the current terms, by its current key.
 func (world *world) findConsent(study *studyHistory, hospital string) (consent membership.Consent, isFound bool) {
 	consent, isFound = study.consents[hospital]
@@ -155,7 +161,7 @@ func (history *history) recordStudy(entry *auditlog.Study) {
 		study.servedCount = min(study.servedCount, minServedCount-1)
 		world.count("studies: changed terms")
 	}
-	isComplete := study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit
+	isComplete := study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit || study.isQueryPaid()
 	if entry.IsEnded && !isComplete && !study.IsIdle {
 		world.fail("%s ends after %d of %d releases", study.Name, study.countReleases(), study.RoundLimit)
 	}
@@ -277,7 +283,7 @@ func (history *history) checkStudyOpening(round *roundHistory) {
 		world.fail("round %d has task %d with the configuration %v, expected one with %v",
 			opening.Round, opening.Task, opening.Configuration, study.taskConfiguration)
 	}
-	if study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit {
+	if study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit || study.isQueryPaid() {
 		world.fail("round %d opens after all %d releases of %s", opening.Round, study.RoundLimit, study.Name)
 	}
 }
