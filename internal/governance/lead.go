@@ -95,10 +95,15 @@ func (executor *Executor) createLeadQuery(
 	parent *membership.Membership, change *Change,
 ) (*membership.Membership, error) {
 	plan, terms := change.Plan, parent.Terms
+	hasName := func(proposal Proposal) bool {
+		return proposal.Outcome == "" && proposal.Change.Plan != nil && proposal.Change.Plan.Name == plan.Name
+	}
 	var err error
 	switch query := plan.Query; {
 	case query == nil:
 		err = errors.New("a lead creates only queries, and another study needs a quorum")
+	case slices.ContainsFunc(executor.state.Open, hasName):
+		err = fmt.Errorf("the name %q belongs to an open proposal, expected another one", plan.Name)
 	case parent.QueryCount >= terms.QueryLimit:
 		err = fmt.Errorf("the lead has created %d queries, the most that the terms of study %q allow; "+
 			"another needs a quorum", parent.QueryCount, terms.Name)

@@ -274,3 +274,10 @@ func TestDeletedQueriesKeepEachReleasedCohortOnce(t *testing.T) {
 		bytes.Count(wire.Encode(ledger.Membership.Studies), []byte("h3-0")), 1)
 	ledger.requireOutcome(0, newProposal(newQueryChange("subset", []int{0, 1, 2}, false)), "could expose a hospital")
 }
+
+// Operators would otherwise join the lead's query under the name that they have voted for.
+func TestLeadCannotTakeTheNameOfAProposedStudy(t *testing.T) {
+	ledger := newLungLedger(t, newExactSettings())
+	ledger.requireOutcome(1, newProposal(newQueryChange("ages", lungHospitals, true)), "")
+	ledger.requireOutcome(0, governance.Action{Lead: new(newLeadQuery("ages", false))}, "an open proposal")
+}
