@@ -162,6 +162,8 @@ func (graph *modelGraph) addReplacement(round uint64, study string, replacement 
 	// A round can change the optimizer's state without the model, so the round of a rollback's target matters.
 	if replacement.IsRollback {
 		parent = cmp.Or(graph.nodes[replacement.Model], parent)
+	} else if parent != nil && parent.Kind == StepInitial {
+		parent = nil // Two studies that start from one file have no history in common.
 	}
 	step := LineageStep{Kind: StepInitial, Study: study}
 	if parent != nil {

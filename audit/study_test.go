@@ -332,8 +332,10 @@ func TestStatementsOfTheStudiesAddUp(t *testing.T) {
 
 func TestLineageNamesTheConfigurationOfEachTask(t *testing.T) {
 	file, digest := newTestModel(t, 1)
-	log := newJoinedLog().configure(0, "rate", "0.1")
-	log.appendEntry(auditlog.Task{Header: log.newHeader(auditlog.TypeTask), Study: 1, Task: 2})
+	// An earlier study has the same first model.
+	log := newStudyLog(newQueryPlan("first", 0, 1, 2)).createStudy(newLungPlan()).join(0, 1, 2)
+	log.configure(0, "rate", "0.1")
+	log.appendEntry(auditlog.Task{Header: log.newHeader(auditlog.TypeTask), Study: 2, Task: 2})
 	// The task was issued before this change, so its round still trains with the first rate.
 	log.configure(0, "rate", "0.2").configuration = membership.Configuration{"rate": "0.1"}
 	log.edit = func(entry any) {

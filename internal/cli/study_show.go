@@ -26,11 +26,11 @@ func newStudyListCommand() *cobra.Command {
 			return nil, err
 		}
 		return &report{map[string]any{"studies": overview.Studies}, func(table io.Writer) {
-			fmt.Fprintln(table, "study\tstate\tthis hospital\tjoined\trounds\tprivacy\tlead")
+			fmt.Fprintln(table, "study\tstate\tthis hospital\tjoined\trounds\tprivacy\tlead\tid")
 			for _, study := range overview.Studies {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%d of %d\t%s\t%s\t%s\n", study.Name, study.State, study.Participation,
-					study.JoinedCount, study.ParticipantCount, formatReleases(&study), study.Privacy,
-					cmp.Or(study.Lead, "-"))
+				fmt.Fprintf(table, "%s\t%s\t%s\t%d of %d\t%s\t%s\t%s\t%d\n", study.Name, study.State,
+					study.Participation, study.JoinedCount, study.ParticipantCount, formatReleases(&study),
+					study.Privacy, cmp.Or(study.Lead, "-"), study.ID)
 			}
 		}}, nil
 	})

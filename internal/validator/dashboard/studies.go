@@ -88,7 +88,7 @@ func (study *studyObservation) countAffordableRounds() float64 {
 	if study.Budget == nil {
 		return math.Inf(1)
 	}
-	count := uint64(study.Budget.CountRemainingRounds())
+	count := study.Budget.CountRemainingRounds()
 	if study.RoundLimit != 0 && study.ReleaseCount+count >= study.RoundLimit {
 		return math.Inf(1)
 	}
