@@ -73,6 +73,10 @@ func (check *checker) checkHistory(log *replayedLog) {
 			uncreditedCounts[hospital]++
 		}
 	}
+	check.checkUncredited(uncreditedCount, uncreditedCounts)
+}
+
+func (check *checker) checkUncredited(uncreditedCount int, uncreditedCounts map[int]int) {
 	fmt.Fprintf(check.output, "correct workstations behind faulty validators without a receipt: %d; by hospital: %v\n",
 		uncreditedCount, uncreditedCounts)
 	if limit := check.scenario.Expect.MaxUncredited; limit != nil {
@@ -89,32 +93,43 @@ func (check *checker) checkResults(log *replayedLog) {
 			continue
 		}
 		round := log.rounds[index]
-		result, rosterCount := round.result, 0
-		if round.roster != nil {
-			rosterCount = round.roster.WorkstationCount
-		}
+		result := round.result
 		check.require(promiseOutcome, expected == "any" || expected == result.Outcome, "round %d is %s, expected %s",
 			number, result.Outcome, expected)
-		check.require(promiseSum, result.ContributionCount == len(round.credits) &&
-			result.DropoutCount == rosterCount-len(round.credits) &&
-			result.SampleCount == round.sampleCount && round.sampleCount == uint64(sampleCount*len(round.credits)),
-			"the counts in the result of round %d differ from its %d credits and its roster of %d",
-			number, len(round.credits), rosterCount)
+		check.checkResultCounts(number, round)
 		switch {
 		case round.isInterrupted:
 			check.checkInterruption(number, result)
 		case result.Outcome == "published":
 			check.checkSurvivors(number, round)
 			check.checkAggregate(log, number, round)
-		case result.Outcome == "failed":
-			check.checkFailure(number, round)
 		default:
-			messageCount := check.report.Rounds[index].RecoveryMessageCount
-			check.require(promiseAbort, messageCount == 0 && result.AggregateDigest == "",
-				"aborted round %d has %d recovery messages and aggregate %q",
-				number, messageCount, result.AggregateDigest)
+			check.checkUnpublishedResult(number, round)
 		}
 	}
+}
+
+func (check *checker) checkResultCounts(number int, round *roundLog) {
+	result, rosterCount := round.result, 0
+	if round.roster != nil {
+		rosterCount = round.roster.WorkstationCount
+	}
+	check.require(promiseSum, result.ContributionCount == len(round.credits) &&
+		result.DropoutCount == rosterCount-len(round.credits) &&
+		result.SampleCount == round.sampleCount && round.sampleCount == uint64(sampleCount*len(round.credits)),
+		"the counts in the result of round %d differ from its %d credits and its roster of %d",
+		number, len(round.credits), rosterCount)
+}
+
+func (check *checker) checkUnpublishedResult(number int, round *roundLog) {
+	if round.result.Outcome == "failed" {
+		check.checkFailure(number, round)
+		return
+	}
+	messageCount := check.report.Rounds[number-1].RecoveryMessageCount
+	check.require(promiseAbort, messageCount == 0 && round.result.AggregateDigest == "",
+		"aborted round %d has %d recovery messages and aggregate %q",
+		number, messageCount, round.result.AggregateDigest)
 }
 
 // checkSurvivors applies the part of the abort rule that needs no neighbor graph.
@@ -127,6 +142,12 @@ func (check *checker) checkSurvivors(number int, round *roundLog) {
 		if _, isCredited := round.credits[name]; isCredited {
 			survivorCounts[workstation.Hospital]++
 		}
+	}
+	if plan := check.findPlan(round); plan != nil && round.opening.Study != 0 {
+		check.require(promiseAbort, len(survivorCounts) >= plan.CollusionLimit+2,
+			"round %d is published with %d hospitals, expected at least %d",
+			number, len(survivorCounts), plan.CollusionLimit+2)
+		return
 	}
 	settings, faultLimit := check.genesis.Membership.Settings, getFaultLimit(len(round.validators))
 	minSurvivorCount, minNeighborCount := 2, faultLimit+1
@@ -197,9 +218,15 @@ func (check *checker) checkAggregate(log *replayedLog, number int, round *roundL
 		}
 	}
 	expected := check.scenario.computeAggregate(number, credited, check.report.ValueBits)
+	check.checkServedAggregate(log, round, expected, len(credited))
+}
+
+// checkServedAggregate takes the sum of updateCount updates.
+func (check *checker) checkServedAggregate(log *replayedLog, round *roundLog, expected []byte, updateCount int) {
+	number := round.result.Round
 	digest := sha256.Sum256(expected)
 	check.require(promiseSum, round.result.AggregateDigest == hex.EncodeToString(digest[:]) &&
-		len(credited) == len(round.credits),
+		updateCount == len(round.credits),
 		"the aggregate of round %d has digest %s, expected %x", number, round.result.AggregateDigest, digest)
 	for validator := range check.exports {
 		if _, isMember := log.hospitals[check.genesis.validators[validator].Name]; isMember {

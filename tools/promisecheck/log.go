@@ -43,13 +43,35 @@ type entry struct {
 	NormLimit                  float64  `json:"norm_limit,string"`
 	Verdict                    string
 	Time                       time.Time
-	Change                     struct{ Kind string }
+	AbortReason                string `json:"abort_reason"`
+	Change                     change
+	Study                      int
+	Terms                      terms
+	TermsDigest                hexBytes `json:"terms_digest"`
+	Consent                    consent
+	Budget                     budget   `json:"privacy_budget"`
+	NoiseCoverage              float64  `json:"noise_coverage,string"`
+	HospitalRosterCount        int      `json:"hospital_roster_count"`
+	IsClipped                  bool     `json:"is_clipped"`
+	TrainerDigest              hexBytes `json:"trainer_digest"`
+	DataVersion                string   `json:"data_version"`
 	Approvers                  []string
 	Validators                 []member
 }
 
+type change struct {
+	Kind  string
+	Study int
+}
+
 type roundLog struct {
-	roster, result *entry
+	opening, roster, result *entry
+	// study is as of the opening, without the hospitals that have left before the roster.
+	study studyLog
+	// departurePhase is that in which a hospital has left the study, or empty.
+	departurePhase string
+	// rosterCounts holds the hospital_roster_count of each contribution by workstation name.
+	rosterCounts map[string]int
 	// resultIndex is the index of result, and credits holds the index of each contribution by workstation name.
 	resultIndex             int
 	credits                 map[string]int
@@ -75,15 +97,14 @@ type epochLog struct {
 
 // replayedLog is the longest log with the state after its last entry.
 type replayedLog struct {
-	ledger                  []byte
-	hashes                  hashStore
-	rounds                  []*roundLog
-	epochs                  []*epochLog
-	hospitals, workstations map[string]member
-	verdicts                []loggedVerdict
-	changeKinds             map[uint64]string
-	// modelDigest is empty after a decision to replace the model.
-	modelDigest                     string
+	ledger                          []byte
+	hashes                          hashStore
+	rounds                          []*roundLog
+	epochs                          []*epochLog
+	hospitals, workstations         map[string]member
+	verdicts                        []loggedVerdict
+	changes                         map[uint64]change
+	studies                         map[int]*studyLog
 	hasGenesisSettings, hasDecision bool
 	checkpointSizes                 map[string]int64
 }
@@ -124,11 +145,13 @@ func (round *roundLog) isEligible(name string) bool {
 func (check *checker) replayLog() *replayedLog {
 	founders := check.genesis.Membership
 	log := &replayedLog{
-		epochs:             []*epochLog{{check.genesis.validators, 1, math.MaxInt64}},
-		hospitals:          indexByName(founders.Hospitals),
-		workstations:       indexByName(founders.Workstations),
-		changeKinds:        map[uint64]string{},
-		modelDigest:        check.genesis.ModelDigest,
+		epochs:       []*epochLog{{check.genesis.validators, 1, math.MaxInt64}},
+		hospitals:    indexByName(founders.Hospitals),
+		workstations: indexByName(founders.Workstations),
+		changes:      map[uint64]change{},
+		studies: map[int]*studyLog{
+			0: {terms: terms{Name: foundingStudyName}, modelDigest: check.genesis.ModelDigest},
+		},
 		hasGenesisSettings: true,
 		checkpointSizes:    map[string]int64{},
 	}
@@ -160,8 +183,6 @@ func (check *checker) openRound(log *replayedLog, opening *entry) {
 	count := len(log.rounds)
 	check.require(promiseOrder, opening.Round == count+1 && (count == 0 || log.rounds[count-1].result != nil),
 		"round %d opens, expected the result of round %d and then the next", opening.Round, count)
-	check.require(promiseOrder, log.modelDigest == "" || opening.ModelDigest == log.modelDigest,
-		"round %d opens with model %s, expected %s", opening.Round, opening.ModelDigest, log.modelDigest)
 	validators := log.epochs[len(log.epochs)-1].validators
 	voters := maps.Clone(log.hospitals)
 	maps.DeleteFunc(voters, func(_ string, hospital member) bool { return hospital.HasNoValidator })
@@ -172,9 +193,10 @@ func (check *checker) openRound(log *replayedLog, opening *entry) {
 			}),
 		"round %d opens in epoch %d, expected epoch %d with the keys of the current hospitals",
 		opening.Round, opening.Epoch, len(log.epochs))
-	log.modelDigest, log.hasDecision = opening.ModelDigest, false
+	log.hasDecision = false
 	log.rounds = append(log.rounds, &roundLog{
 		credits:            map[string]int{},
+		rosterCounts:       map[string]int{},
 		hospitals:          maps.Clone(log.hospitals),
 		validators:         voters,
 		workstations:       maps.Clone(log.workstations),
@@ -182,10 +204,12 @@ func (check *checker) openRound(log *replayedLog, opening *entry) {
 		isReopened:         isReopened,
 		epoch:              len(log.epochs),
 	})
+	check.openStudyRound(log, log.rounds[count], opening)
 }
 
 func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entry) {
 	round := log.rounds[parsed.Round-1]
+	study := log.studies[round.opening.Study]
 	switch parsed.Type {
 	case "roster":
 		check.require(promiseOrder, round.roster == nil && round.result == nil, "entry %d is a second or late roster",
@@ -196,12 +220,13 @@ func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entr
 			"entry %d is a contribution outside the submit phase", index)
 		check.replayContribution(log, round, index, parsed)
 	case "round_result":
-		check.require(promiseOrder, round.result == nil, "entry %d is a second result", index)
-		check.require(promiseAbort, parsed.Outcome == "published" || parsed.ModelDigest == log.modelDigest,
+		check.require(promiseOrder, round.result == nil && parsed.Study == round.opening.Study,
+			"entry %d is a second result, or that of another study", index)
+		check.require(promiseAbort, parsed.Outcome == "published" || parsed.ModelDigest == study.modelDigest,
 			"aborted round %d changes the model", parsed.Round)
-		check.require(promiseSkip, parsed.IsModelApplied || parsed.ModelDigest == log.modelDigest,
+		check.require(promiseSkip, parsed.IsModelApplied || parsed.ModelDigest == study.modelDigest,
 			"round %d changes the model without model_applied", parsed.Round)
-		round.result, round.resultIndex, log.modelDigest = parsed, index, parsed.ModelDigest
+		round.result, round.resultIndex, study.modelDigest = parsed, index, parsed.ModelDigest
 	case "upgrade":
 		check.replayUpgrade(log, round, index)
 	case "investigation":
@@ -215,8 +240,10 @@ func (check *checker) replayRoundEntry(log *replayedLog, index int, parsed *entr
 			check.hasFault(validator, func(period faultPeriod) bool { return period.Kind == "equivocate" }),
 			"entry %d accuses %s", index, parsed.Hospital)
 	case "proposal":
-		log.changeKinds[parsed.Proposal] = parsed.Change.Kind
-	case "decision", "hospital", "workstation", "epoch":
+		log.changes[parsed.Proposal] = parsed.Change
+	case "consent":
+		check.replayConsent(log, round, index, parsed)
+	case "decision", "hospital", "workstation", "epoch", "study", "lead_change":
 		check.require(promiseGovernance, round.result != nil, "entry %d of type %s precedes the result of round %d",
 			index, parsed.Type, parsed.Round)
 		check.replayChange(log, round, index, parsed)
@@ -229,15 +256,28 @@ func (check *checker) replayContribution(log *replayedLog, round *roundLog, inde
 	check.require(promiseOnce, !isRepeated, "entry %d credits %s again in round %d", index, name, parsed.Round)
 	round.credits[name] = index
 	round.sampleCount += parsed.SampleCount
+	round.rosterCounts[name] = parsed.HospitalRosterCount
+	if len(log.studies) > 1 || parsed.Study != 0 {
+		check.checkStudyCredit(round, index, parsed)
+	}
 	enrolled := round.workstations[name]
 	digest := hashContribution(log.ledger, uint64(len(log.epochs)), uint64(parsed.Round), parsed.SampleCount,
 		log.getUpdateDigest(parsed), parsed.BatchBinding)
+	digest = hashDeclarations(log.ledger, uint64(len(log.epochs)), digest, parsed)
 	check.require(promiseSignature, round.isEligible(name) && enrolled.Hospital == parsed.Hospital &&
 		parsed.SampleCount <= enrolled.MaxSampleCount &&
 		len(enrolled.Key) == ed25519.PublicKeySize &&
 		ed25519.Verify(ed25519.PublicKey(enrolled.Key), digest, parsed.Signature),
 		"entry %d credits %s of %s with %d samples, against its enrollment or without its signature",
 		index, name, parsed.Hospital, parsed.SampleCount)
+}
+
+func (log *replayedLog) applyChange(applied change) {
+	if study := log.studies[applied.Study]; study != nil &&
+		(applied.Kind == "set_model" || applied.Kind == "roll_back") {
+		study.modelDigest = ""
+	}
+	log.hasGenesisSettings = log.hasGenesisSettings && applied.Kind != "set_settings"
 }
 
 func (check *checker) replayChange(log *replayedLog, round *roundLog, index int, parsed *entry) {
@@ -251,10 +291,13 @@ func (check *checker) replayChange(log *replayedLog, round *roundLog, index int,
 		quorum := getQuorum(len(round.validators))
 		log.hasDecision = check.require(promiseGovernance, len(approvers) >= quorum,
 			"entry %d applies a proposal with %d approvers, expected %d", index, len(approvers), quorum)
-		if kind := log.changeKinds[parsed.Proposal]; kind == "set_model" || kind == "roll_back" {
-			log.modelDigest = ""
+		log.applyChange(log.changes[parsed.Proposal])
+	case "lead_change":
+		if parsed.Outcome == "applied" {
+			log.applyChange(change{parsed.Change.Kind, parsed.Study})
 		}
-		log.hasGenesisSettings = log.hasGenesisSettings && log.changeKinds[parsed.Proposal] != "set_settings"
+	case "study":
+		check.replayStudy(log, index, parsed)
 	case "workstation":
 		log.workstations[parsed.Workstation] = parsed.member
 	case "hospital":

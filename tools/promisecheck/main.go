@@ -110,12 +110,16 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 	}
 	log := check.replayLog()
 	check.checkExports(log)
-	check.checkHistory(log)
-	check.checkResults(log)
-	check.checkVerdicts(log)
 	check.validatorChanges = check.listValidatorChanges(log)
+	if len(check.scenario.Studies) > 0 {
+		check.checkStudyRun(log)
+	} else {
+		check.checkHistory(log)
+		check.checkResults(log)
+		check.checkRosterTimes(log)
+	}
+	check.checkVerdicts(log)
 	check.checkDeadlines(log)
-	check.checkRosterTimes(log)
 	check.checkProgress()
 	check.checkResources()
 	return check.printVerdicts()

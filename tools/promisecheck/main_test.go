@@ -405,14 +405,18 @@ func TestGrowingResourceUseFails(t *testing.T) {
 	}
 }
 
-func requireKept(t *testing.T, run *fixture, promise string) {
+type checkedRun interface {
+	runChecker(t *testing.T) (exitCode int, output string)
+}
+
+func requireKept(t *testing.T, run checkedRun, promise string) {
 	t.Helper()
 	if exitCode, output := run.runChecker(t); exitCode != 0 || !strings.Contains(output, "kept    "+promise) {
 		t.Errorf("exit code is %d, expected 0 and a check of %q:\n%s", exitCode, promise, output)
 	}
 }
 
-func requireBroken(t *testing.T, run *fixture, promise string) {
+func requireBroken(t *testing.T, run checkedRun, promise string) {
 	t.Helper()
 	if exitCode, output := run.runChecker(t); exitCode != 1 || !strings.Contains(output, "BROKEN  "+promise) {
 		t.Errorf("exit code is %d, expected 1 and a violation of %q:\n%s", exitCode, promise, output)

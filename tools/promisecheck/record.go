@@ -24,6 +24,9 @@ type record struct {
 	// entries is the longest exported log, and exports holds each validator's log by index.
 	entries [][]byte
 	exports map[int]export
+	// probes and memberFiles, the paths of a member's files by its index, need a scenario with studies.
+	probes      []probe
+	memberFiles map[int][]string
 }
 
 type hexBytes []byte
@@ -71,7 +74,19 @@ type genesisFile struct {
 
 const minValueBits, defaultValueBits = 2, 11
 
+func checkValueBits(valueBits uint8) error {
+	if valueBits < minValueBits || valueBits > defaultValueBits {
+		return fmt.Errorf("value_bits is %d, expected %d to %d", valueBits, minValueBits, defaultValueBits)
+	}
+	return nil
+}
+
 type reportFile struct {
+	// FirstRound follows the rounds that have set up Studies, which has the scenario's order.
+	FirstRound int `json:"first_round"`
+	Studies    []struct {
+		ValueBits uint8 `json:"value_bits"`
+	}
 	ValueBits uint8 `json:"value_bits"`
 	Rounds    []struct {
 		FaultyValidators     []int   `json:"faulty_validators"`
@@ -101,7 +116,8 @@ type provenEntry struct{ Entry, Proof string }
 type historyLine struct {
 	provenEntry
 	Round, Workstation int
-	Outcome            string
+	Outcome, Study     string
+	ModelDigest        string  `json:"model_digest"`
 	ReadyAt            float64 `json:"ready_at"`
 	VerifiedAt         float64 `json:"verified_at"`
 	SettledOutcome     string  `json:"settled_outcome"`
@@ -120,10 +136,14 @@ func loadRecord(scenarioPath, directory string) (*record, error) {
 		readJSON(filepath.Join(directory, "report.json"), &loaded.report)); err != nil {
 		return nil, err
 	}
-	if valueBits := loaded.report.ValueBits; valueBits < minValueBits || valueBits > defaultValueBits {
-		return nil, fmt.Errorf("value_bits is %d, expected %d to %d", valueBits, minValueBits, defaultValueBits)
+	if err := checkValueBits(loaded.report.ValueBits); err != nil {
+		return nil, err
 	}
-	if count := loaded.scenario.Rounds; len(loaded.report.Rounds) != count ||
+	if len(loaded.scenario.Studies) > 0 {
+		if err := loaded.loadStudyRecord(); err != nil {
+			return nil, err
+		}
+	} else if count := loaded.scenario.Rounds; len(loaded.report.Rounds) != count ||
 		len(loaded.scenario.Expect.Outcomes) != count {
 		return nil, fmt.Errorf("the report has %d rounds and the scenario %d outcomes, expected %d",
 			len(loaded.report.Rounds), len(loaded.scenario.Expect.Outcomes), count)

@@ -50,7 +50,8 @@ type commit struct {
 
 // readCommits returns nothing unless the validators logged at level debug.
 func (check *checker) readCommits() []commit {
-	byHeight := map[[2]int]commit{}
+	// A second block at one height is a commit too, which the votes for the first do not explain.
+	byDigest := map[string]commit{}
 	for validator := range check.genesis.validators {
 		// Logs are optional.
 		text, _ := os.ReadFile(filepath.Join(check.directory, "logs", fmt.Sprintf("validator-%d.log", validator)))
@@ -59,9 +60,9 @@ func (check *checker) readCommits() []commit {
 				executedAt, err := time.Parse(time.RFC3339Nano, match[1])
 				height, _ := strconv.Atoi(match[2]) // The pattern matched digits.
 				round, _ := strconv.Atoi(match[3])
-				key := [2]int{round, height}
-				if first, isKnown := byHeight[key]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
-					byHeight[key] = commit{
+				key := match[6]
+				if first, isKnown := byDigest[key]; err == nil && (!isKnown || executedAt.Before(first.executedAt)) {
+					byDigest[key] = commit{
 						executedAt, round, height, validator, match[6],
 						match[4] == "recovery" && match[5] == "false", match[5] == "true",
 					}
@@ -69,7 +70,7 @@ func (check *checker) readCommits() []commit {
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(byHeight), func(left, right commit) int {
+	return slices.SortedFunc(maps.Values(byDigest), func(left, right commit) int {
 		return left.executedAt.Compare(right.executedAt)
 	})
 }
@@ -141,9 +142,8 @@ func computeOrderingBound(validatorCount int) time.Duration {
 }
 
 // computeBatchTime returns the largest B(h) of docs/protocol.md.
-func (check *checker) computeBatchTime(validatorCount int, isPacked bool) time.Duration {
+func (check *checker) computeBatchTime(validatorCount, elementCount int, isPacked bool) time.Duration {
 	hospitals := check.genesis.Membership.Hospitals
-	elementCount := check.scenario.Parameters
 	if isPacked {
 		elementCount -= elementCount / 1024 * 512
 	}
@@ -171,21 +171,22 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			continue
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
+		submitTimeout, parameterCount := check.getRoundTerms(round)
 		gracePeriod := time.Duration(settings.GracePeriod) +
-			3*check.computeBatchTime(len(round.validators), round.isPacked)
+			3*check.computeBatchTime(len(round.validators), parameterCount, round.isPacked)
 		if round.maskLayerCount == 2 {
-			gracePeriod += 6400 * (time.Millisecond + time.Duration(check.scenario.Parameters))
+			gracePeriod += 6400 * (time.Millisecond + time.Duration(parameterCount))
 		}
 		bound := cmp.Or(check.maxCloseTime, gracePeriod+4*computeOrderingBound(len(round.validators)))
-		deadline := round.roster.Time.Add(time.Duration(settings.SubmitTimeout))
+		deadline := round.roster.Time.Add(submitTimeout)
 		period := time.Duration(settings.RoundPeriod).Milliseconds()
-		if period > 0 {
+		if period > 0 && round.opening.Study == 0 {
 			deadline = slices.MaxFunc([]time.Time{
 				deadline, time.UnixMilli((round.roster.Time.UnixMilli()/period + 1) * period),
 			}, time.Time.Compare)
 		}
 		delay := round.result.Time.Sub(deadline)
-		if period > 0 || round.result.DropoutCount > 0 {
+		if period > 0 && round.opening.Study == 0 || round.result.DropoutCount > 0 {
 			check.require(promisePeriod, delay >= -clockTolerance,
 				"the uploads of round %d end %v before their deadline", index+1, -delay)
 		}
@@ -202,7 +203,8 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 // checkResources compares the peaks of the last fifth of a soak with those of the second.
 func (check *checker) checkResources() {
 	rounds, logBytes := check.report.Rounds, int64(len(bytes.Join(check.entries, nil)))
-	if len(rounds) < minSoakRounds {
+	// With studies, the retained models grow throughout the run.
+	if len(rounds) < minSoakRounds || len(check.scenario.Studies) > 0 {
 		return
 	}
 	var memory, descriptors, disk [5]int64

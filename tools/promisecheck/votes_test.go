@@ -69,3 +69,13 @@ func TestCommitDuringASplitNeedsAQuorumForAnEarlierProposal(t *testing.T) {
 		t.Run(name, func(t *testing.T) { requireBroken(t, newLateCommitFixture(editVotes, 121), promiseStall) })
 	}
 }
+
+func TestAnotherBlockAtAnExecutedHeightIsACommitOfItsOwn(t *testing.T) {
+	for _, height := range []int{0, 1} {
+		run := newLateCommitFixture(func([]loggedVote) {}, 121)
+		run.files["logs/validator-1.log"] += fmt.Sprintf(
+			"time=%s msg=\"block executed\" height=%d round=1 phase=recovery has_result=false digest=other\n",
+			testStart.Add(110*time.Second).Format(time.RFC3339), height)
+		requireBroken(t, run, promiseStall)
+	}
+}

@@ -21,6 +21,7 @@ type scenarioFile struct {
 	Firewall           string
 	HasStandbys        bool               `json:"standby_gateways"`
 	WorkstationFaults  []workstationFault `json:"workstation_faults"`
+	Studies            []*studyPlan
 	Expect             struct {
 		Outcomes      []string
 		MaxUncredited *int `json:"max_uncredited"`
@@ -52,11 +53,16 @@ func hashValues(state uint64, values ...int) uint64 {
 	return state
 }
 
+// drawUniform returns a number in [0, 1).
+func drawUniform(seed uint64, values ...int) float64 {
+	return float64(hashValues(seed, values...)>>11) / (1 << 53)
+}
+
 func (scenario *scenarioFile) getFault(round, workstation, hospital int) string {
 	for index, fault := range scenario.WorkstationFaults {
 		if (len(fault.Rounds) == 0 || slices.Contains(fault.Rounds, round)) &&
 			(len(fault.Hospitals) == 0 || slices.Contains(fault.Hospitals, hospital)) &&
-			float64(hashValues(scenario.Seed, round, workstation, index)>>11)/(1<<53) < fault.Fraction {
+			drawUniform(scenario.Seed, round, workstation, index) < fault.Fraction {
 			return fault.Kind
 		}
 	}
@@ -108,8 +114,33 @@ func centerValue(value int64) int64 {
 
 // hashContribution returns what a workstation signs.
 func hashContribution(ledger []byte, epoch, round, samples uint64, updateDigest, batchBinding []byte) []byte {
-	digest := sha256.Sum256(encodeArray(1, "fedledger/contribution", []any{ledger, epoch, round}, samples, updateDigest,
-		batchBinding))
+	return hashStatement("contribution", []any{ledger, epoch, round}, samples, updateDigest, batchBinding)
+}
+
+// hashDeclarations extends digest, the result of hashContribution, by the optional fields of contribution.
+func hashDeclarations(ledger []byte, epoch uint64, digest []byte, contribution *entry) []byte {
+	domain := []any{ledger, epoch, contribution.Round}
+	if contribution.IsClipped {
+		digest = hashStatement("clipped-contribution", domain, digest)
+	}
+	if contribution.Study == 0 && contribution.TrainerDigest == nil && contribution.DataVersion == "" {
+		return digest
+	}
+	trainer := make([]byte, sha256.Size)
+	copy(trainer, contribution.TrainerDigest)
+	return hashStatement("contribution-provenance", domain, digest, contribution.Study, trainer,
+		contribution.DataVersion)
+}
+
+// hashConsent returns what a hospital signs.
+func hashConsent(ledger []byte, signed consent) []byte {
+	return hashStatement("study-consent", []any{ledger, 0, 0}, signed.Study, signed.TermsDigest,
+		append([]string{}, signed.Workstations...), signed.HasLeft, signed.Sequence)
+}
+
+// hashStatement takes the ledger, the epoch and the round as domain.
+func hashStatement(purpose string, domain []any, values ...any) []byte {
+	digest := sha256.Sum256(encodeArray(append([]any{1, "fedledger/" + purpose, domain}, values...)...))
 	return digest[:]
 }
 

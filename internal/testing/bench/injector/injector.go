@@ -39,7 +39,9 @@ type Options struct {
 type Injector struct {
 	Options
 	Cluster *localcluster.Cluster
-	targets map[int]*target
+	// RoundOffset is the number of rounds before the scenario's first one. It is set before Run.
+	RoundOffset int
+	targets     map[int]*target
 
 	mutex sync.Mutex
 	// partitions holds the listed validators of each active partition, by scenario index.
@@ -107,6 +109,7 @@ func (injector *Injector) Run(ctx context.Context, progress *monitor.Monitor) er
 
 func (injector *Injector) runFault(ctx context.Context, progress *monitor.Monitor, index int) error {
 	fault := injector.Scenario.ValidatorFaults[index]
+	fault.Round += injector.RoundOffset
 	validators := slices.Concat(fault.Validators.Indexes, fault.ListStandbyIndexes())
 	if fault.Validators.IsLeader {
 		validators = injector.Hospitals

@@ -57,7 +57,9 @@ func (watcher *watcher) recordStatus(status *protocol.Status) Position {
 	for _, statistics := range status.Rounds {
 		watcher.recordStatistics(statistics)
 		awaitsVerdicts := statistics.IsInvestigated && statistics.InvestigatedAt.IsZero()
-		if int(statistics.Round) == position.Round-1 && (statistics.ServedAt.IsZero() || awaitsVerdicts) {
+		// A light gateway never serves a round of a study that its hospital has not joined.
+		mustServe := statistics.Study == 0 || !status.IsLightGateway
+		if int(statistics.Round) == position.Round-1 && mustServe && (statistics.ServedAt.IsZero() || awaitsVerdicts) {
 			servedRound--
 		}
 	}

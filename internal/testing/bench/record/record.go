@@ -38,6 +38,8 @@ type Part struct {
 	Hospitals []int        `json:"hospitals"`
 	Loads     []LoadSample `json:"loads"`
 	Exports   []Export     `json:"exports"`
+	// Studies is nil unless the scenario has studies.
+	Studies *StudyRun `json:"studies,omitempty"`
 	// Failure is the reason why the machine did not finish the run, or empty.
 	Failure string `json:"failure,omitempty"`
 }
@@ -65,6 +67,9 @@ type Event struct {
 	Outcome     string `json:"outcome"`
 	Entry       string `json:"entry,omitempty"`
 	Proof       string `json:"proof,omitempty"`
+	// Study and ModelDigest, that of the model which the workstation received, need a scenario with studies.
+	Study       string      `json:"study,omitempty"`
+	ModelDigest wire.Digest `json:"model_digest,omitzero"`
 	// CheckedInAt and MaskedAt are the Unix seconds at which the check-in and the masking ended.
 	CheckedInAt float64 `json:"checked_in_at,omitempty"`
 	MaskedAt    float64 `json:"masked_at,omitempty"`
@@ -146,4 +151,6 @@ type Export struct {
 	LogBytes   int                 `json:"log_bytes"`
 	LogDigest  wire.Digest         `json:"log_digest"`
 	Aggregates map[int]wire.Digest `json:"aggregates"`
+	// Models holds the model after each published round with differential privacy.
+	Models map[int]wire.Digest `json:"models,omitempty"`
 }

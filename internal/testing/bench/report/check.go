@@ -39,9 +39,12 @@ func (run *mergedRun) checkRun(report *Report) error {
 		if len(round.UnfinishedValidators) > 0 {
 			check.addProblem("healthy validators %v never served round %d", round.UnfinishedValidators, round.Round)
 		}
-		check.checkModels(round)
-		check.checkResult(round, check.checkCredits(round))
+		if !run.scenario.HasStudies() {
+			check.checkModels(round)
+			check.checkResult(round, check.checkCredits(round))
+		}
 	}
+	check.checkStudies(report)
 	if limit := run.scenario.Expect.MaxUncredited; limit != nil && len(check.uncredited) > *limit {
 		check.addProblem("%d workstations behind faulty validators have no receipt, expected at most %d; the first: %s",
 			len(check.uncredited), *limit, check.uncredited[0])
@@ -137,10 +140,14 @@ func (check *checker) checkResult(round Round, credited []int) {
 	if result.AggregateDigest != expected {
 		check.addProblem("round %d: aggregate_digest is %s, expected %s", round.Round, result.AggregateDigest, expected)
 	}
+	check.checkServedAggregates(round.Round, expected)
+}
+
+func (check *checker) checkServedAggregates(round int, expected wire.Digest) {
 	for _, export := range check.exports {
-		if actual := export.Aggregates[round.Round]; actual != expected {
+		if actual := export.Aggregates[round]; actual != expected {
 			check.addProblem("round %d: validator %d served an aggregate with digest %s, expected %s",
-				round.Round, export.Validator, actual, expected)
+				round, export.Validator, actual, expected)
 		}
 	}
 }

@@ -14,6 +14,15 @@
 //     the commit, each fault's period and action counts, and rounds.
 //   - logs/: The validators' logs, and the workstations' failed attempts.
 //
+// With studies, a line of the history also has study and model_digest, and only entered rounds have one. The report
+// gains first_round and studies, and each round its study. There are further files:
+//
+//   - validators/INDEX/model-ROUND.safetensors: The model after each release with differential privacy.
+//   - statements/: The output of "fedledger audit statement --study", by hospital and by workstation.
+//   - probes.jsonl: Each record.Probe. After the last round, the auditor, each member and two workstations of each
+//     hospital ask their own gateway and another hospital's validator for each study's data.
+//   - member_files.json: The paths that each member's data directory has had after any round.
+//
 // Times come from the validators' own statistics. An interval starts at the earliest time on any validator, so a
 // restarted validator's replay cannot shorten it. If every validator has a fault in a round, the recovered ones count
 // as healthy.

@@ -37,6 +37,8 @@ type mergedRun struct {
 	history      map[credit]*HistoryLine
 	startedAt    time.Time
 	log          *mergedLog
+	// studies is zero unless the scenario has studies.
+	studies record.StudyRun
 }
 
 // Merge writes the output of a run into directory. If it returns a report and an error, the output is written
@@ -62,19 +64,26 @@ func writeReport(input Input, directory string) (*Report, error) {
 	report.Faults = listFaults(slices.Concat(run.validators, run.members))
 	report.StandbyFaults = listFaults(run.standbys)
 	for number := 1; number <= run.scenario.RoundCount; number++ {
+		if number < run.studies.FirstRound {
+			report.Rounds = append(report.Rounds, Round{Round: number, Outcome: run.log.results[number].Outcome})
+			continue
+		}
 		round, err := run.buildRound(number)
 		if err != nil {
 			return nil, err
 		}
 		report.Rounds = append(report.Rounds, round)
 	}
+	report.FirstRound = run.studies.FirstRound
+	report.Studies = run.buildStudies(report.Rounds)
 	if err := run.writeOutput(directory, report); err != nil {
 		return nil, err
 	}
 	return report, run.checkRun(report)
 }
 
-// addMissingRecords marks the validators and events that no machine has reported as unfinished.
+// addMissingRecords marks the validators and events that no machine has reported as unfinished. With studies, a
+// workstation has no event in the rounds that it did not enter.
 func (run *mergedRun) addMissingRecords() {
 	for _, index := range run.scenario.ListValidators() {
 		if !slices.ContainsFunc(run.validators, func(validator *record.Validator) bool {
@@ -100,6 +109,11 @@ func combineParts(input Input) (*mergedRun, error) {
 		scenario: input.Scenario, genesis: input.Genesis, parts: input.Parts, contents: input.Contents,
 		workstations: input.Scenario.ListWorkstations(), history: map[credit]*HistoryLine{},
 	}
+	if input.Scenario.HasStudies() {
+		run.studies = *input.Parts[0].Studies
+		run.scenario = new(*input.Scenario)
+		run.scenario.RoundCount = run.studies.LastRound
+	}
 	ledger, exports := input.Genesis.ComputeLedgerID(), map[int]record.Export{}
 	for _, part := range input.Parts {
 		if part.Ledger != ledger {
@@ -118,7 +132,7 @@ func combineParts(input Input) (*mergedRun, error) {
 			run.history[credit{event.Round, event.Workstation}] = &HistoryLine{Event: event}
 		}
 	}
-	if record.JoinFailures(input.Parts) != nil {
+	if record.JoinFailures(input.Parts) != nil || run.scenario.HasStudies() {
 		run.addMissingRecords()
 	}
 	for _, processes := range [][]*record.Validator{run.validators, run.members} {

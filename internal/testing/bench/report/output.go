@@ -22,6 +22,10 @@ const (
 	historyFileName         = "history.jsonl"
 	reportFileName          = "report.json"
 	validatorsDirectoryName = "validators"
+	// Only a scenario with studies has the remaining ones.
+	statementsDirectoryName = "statements"
+	probesFileName          = "probes.jsonl"
+	memberFilesFileName     = "member_files.json"
 )
 
 // ClearOutput creates directory and removes the files that an earlier run has written to it.
@@ -29,6 +33,7 @@ func ClearOutput(directory string) error {
 	problems := []error{os.MkdirAll(directory, 0o755)}
 	for _, name := range []string{
 		genesisFileName, keysFileName, historyFileName, reportFileName, validatorsDirectoryName,
+		statementsDirectoryName, probesFileName, memberFilesFileName,
 	} {
 		problems = append(problems, os.RemoveAll(filepath.Join(directory, name)))
 	}
@@ -51,6 +56,9 @@ func (run *mergedRun) writeOutput(directory string, report *Report) error {
 		os.WriteFile(filepath.Join(directory, reportFileName), append(figures, '\n'), 0o644),
 		run.writeHistory(filepath.Join(directory, historyFileName)),
 	}
+	if run.scenario.HasStudies() {
+		problems = append(problems, run.writeStudyOutput(directory))
+	}
 	files := fileDeduplicator{}
 	for _, export := range run.exports {
 		problems = append(problems, run.writeExport(filepath.Join(directory, validatorsDirectoryName,
@@ -68,8 +76,9 @@ func (run *mergedRun) writeHistory(path string) error {
 	encoder := json.NewEncoder(buffer)
 	for round := 1; round <= run.scenario.RoundCount; round++ {
 		for _, workstation := range run.workstations {
-			if err == nil {
-				err = encoder.Encode(run.history[credit{round, workstation.Index}])
+			line := run.history[credit{round, workstation.Index}]
+			if err == nil && (line.Study != "" || !run.scenario.HasStudies()) {
+				err = encoder.Encode(line)
 			}
 		}
 	}
@@ -86,15 +95,21 @@ func (run *mergedRun) writeExport(directory string, export record.Export, files 
 			return run.log.getExportedText(export)
 		}),
 	}
+	writeArtifact := func(kind, extension string, round int, digest wire.Digest) error {
+		path := filepath.Join(directory, fmt.Sprintf("%s-%d.%s", kind, round, extension))
+		return files.writeFile(path, digest, func() ([]byte, error) {
+			path, err := run.findContent(digest)
+			if err != nil {
+				return nil, fmt.Errorf("%s of validator %d in round %d: %w", kind, export.Validator, round, err)
+			}
+			return os.ReadFile(path)
+		})
+	}
 	for round, digest := range export.Aggregates {
-		problems = append(problems, files.writeFile(filepath.Join(directory, fmt.Sprintf("aggregate-%d.bin", round)),
-			digest, func() ([]byte, error) {
-				path, err := run.findContent(digest)
-				if err != nil {
-					return nil, fmt.Errorf("aggregate of validator %d in round %d: %w", export.Validator, round, err)
-				}
-				return os.ReadFile(path)
-			}))
+		problems = append(problems, writeArtifact("aggregate", "bin", round, digest))
+	}
+	for round, digest := range export.Models {
+		problems = append(problems, writeArtifact("model", "safetensors", round, digest))
 	}
 	return errors.Join(problems...)
 }

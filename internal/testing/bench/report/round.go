@@ -24,6 +24,9 @@ type Report struct {
 	// Faults lists when each validator had each fault, and what the Byzantine ones did.
 	Faults        []ValidatorFaults `json:"validator_faults"`
 	StandbyFaults []ValidatorFaults `json:"standby_faults,omitempty"`
+	// FirstRound and Studies need a scenario with studies. The rounds before FirstRound set those up.
+	FirstRound int     `json:"first_round,omitempty"`
+	Studies    []Study `json:"studies,omitempty"`
 }
 
 // ValidatorFaults is the fault history of one validator.
@@ -36,6 +39,7 @@ type ValidatorFaults struct {
 // Round holds the figures of one round. The package comment defines them.
 type Round struct {
 	Round            int    `json:"round"`
+	Study            string `json:"study,omitempty"`
 	Outcome          string `json:"outcome"`
 	CreditedCount    int    `json:"credited_count"`
 	DropoutCount     int    `json:"dropout_count"`
@@ -113,6 +117,9 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 		Waits:                times.listLongestWaits(),
 		CheckInSeconds:       times.computeCheckInSeconds(),
 	}
+	if study := run.scenario.FindStudy(result.Study); study != nil {
+		round.Study = study.Name
+	}
 	var latencies, receiptOffsets []float64
 	var lastReadyAt float64
 	lastReceipts := map[int]float64{}
@@ -146,7 +153,7 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	run.addInvestigation(&round, times)
 	run.addMembers(&round, times)
 	run.addStandbys(&round, times)
-	if number == run.scenario.RoundCount && round.Outcome == auditlog.OutcomePublished {
+	if number == run.scenario.RoundCount && round.Outcome == auditlog.OutcomePublished && round.Study == "" {
 		run.addCycle(&round, times)
 	}
 	round.Phases = run.buildPhases(&round, record.GetUnixSeconds(times.openedAt))
@@ -192,7 +199,10 @@ func (run *mergedRun) addUsage(round *Round, times *roundTimes) {
 func (report *Report) PrintSummary(output io.Writer) {
 	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(output, format+"\n", arguments...) }
 	toMegabytes := func(bytes int64) float64 { return float64(bytes) / 1e6 }
-	for _, round := range report.Rounds {
+	for _, round := range report.Rounds[max(0, report.FirstRound-1):] {
+		if round.Study != "" {
+			_, _ = fmt.Fprint(output, round.Study, ", ")
+		}
 		printLine("round %d %s: round_s=%.2f (check_in %.2f + ingest %.2f + close %.2f) receipt_s p50=%.2f p99=%.2f",
 			round.Round, round.Outcome, round.RoundSeconds, round.CheckInSeconds, round.IngestSeconds,
 			round.CloseSeconds,
@@ -233,4 +243,5 @@ func (report *Report) PrintSummary(output io.Writer) {
 			printLine("validator %d %s: %v", faults.Validator, kind, counts)
 		}
 	}
+	report.printStudies(output)
 }

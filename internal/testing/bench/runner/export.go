@@ -13,6 +13,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/apiclient"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
@@ -28,8 +29,15 @@ type exporter struct {
 	client *apiclient.Endpoint
 	store  *record.ContentStore
 	export record.Export
-	// nextRound is the first round whose aggregate has not been read.
-	nextRound int
+	// nextRound is the first round whose aggregate has not been read, and lastRound the last one to read.
+	nextRound, lastRound int
+}
+
+func newExporter(plan *plan, validator int, store *record.ContentStore) *exporter {
+	return &exporter{
+		plan: plan, client: plan.newClient(validator), store: store, nextRound: 1, lastRound: plan.scenario.RoundCount,
+		export: record.Export{Validator: validator, Aggregates: map[int]wire.Digest{}, Models: map[int]wire.Digest{}},
+	}
 }
 
 // exporterSet holds the exporters of several validators, by index.
@@ -47,10 +55,7 @@ func startExporters(ctx context.Context, plan *plan, validators []int, store *re
 	set.stopFollowing = func() { cancel(); group.Wait() }
 	lastPrunedRound := plan.scenario.RoundCount + 2 - plan.genesis.Membership.Settings.RetainedRounds
 	for _, index := range slices.DeleteFunc(slices.Clone(validators), plan.scenario.IsLightGateway) {
-		exporter := &exporter{
-			plan: plan, client: plan.newClient(index), store: store, nextRound: 1,
-			export: record.Export{Validator: index, Aggregates: map[int]wire.Digest{}},
-		}
+		exporter := newExporter(plan, index, store)
 		set.exporters[index] = exporter
 		// After an error, finish tries again and reports it if the validator must be exported.
 		group.Go(func() { _ = exporter.readAggregates(ctx, min(lastPrunedRound, plan.scenario.RoundCount)) })
@@ -108,29 +113,50 @@ func (exporter *exporter) readAggregates(ctx context.Context, lastRound int) err
 	return nil
 }
 
-func (exporter *exporter) readAggregate(ctx context.Context, round int) error {
+func (exporter *exporter) readResult(ctx context.Context, round int) (*auditlog.RoundResult, error) {
 	response, err := exporter.call(ctx, protocol.Request{Operation: protocol.GetResult, Round: uint64(round)})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if response.Proof == nil {
-		return errors.New("the response has no result entry")
+		return nil, errors.New("the response has no result entry")
 	}
-	result, err := auditlog.ParseEntry[auditlog.RoundResult]([]byte(response.Proof.Entry), auditlog.TypeRoundResult)
+	return auditlog.ParseEntry[auditlog.RoundResult]([]byte(response.Proof.Entry), auditlog.TypeRoundResult)
+}
+
+func (exporter *exporter) readAggregate(ctx context.Context, round int) error {
+	result, err := exporter.readResult(ctx, round)
 	if err != nil || result.Outcome != auditlog.OutcomePublished {
 		return err
 	}
-	if response, err = exporter.call(ctx, protocol.Request{
-		Operation: protocol.GetArtifact, Digest: &result.AggregateDigest,
-	}); err != nil {
-		return err
+	exporter.export.Aggregates[round], err = exporter.readArtifact(ctx, result.Study, result.AggregateDigest)
+	if err == nil && result.Budget != nil {
+		exporter.export.Models[round], err = exporter.readArtifact(ctx, result.Study, result.ModelDigest)
 	}
-	exporter.export.Aggregates[round], err = exporter.store.Add(response.Body)
 	return err
 }
 
+// readArtifact returns the digest of what the validator serves. The auditor may read only study 0.
+func (exporter *exporter) readArtifact(
+	ctx context.Context, study membership.StudyID, digest wire.Digest,
+) (wire.Digest, error) {
+	reader := *exporter
+	if study != 0 {
+		var err error
+		if reader.client, err = exporter.plan.newStudyClient(study, exporter.export.Validator); err != nil {
+			return digest, err
+		}
+		defer reader.client.Close()
+	}
+	response, err := reader.call(ctx, protocol.Request{Operation: protocol.GetArtifact, Study: study, Digest: &digest})
+	if err != nil {
+		return digest, err
+	}
+	return exporter.store.Add(response.Body)
+}
+
 func (exporter *exporter) readAll(ctx context.Context) error {
-	if err := exporter.readAggregates(ctx, exporter.plan.scenario.RoundCount); err != nil {
+	if err := exporter.readAggregates(ctx, exporter.lastRound); err != nil {
 		return err
 	}
 	response, err := exporter.call(ctx, protocol.Request{Operation: protocol.GetCheckpoint})

@@ -73,6 +73,9 @@ func newHospitalSite(options HospitalOptions) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
+	if source.scenario.HasStudies() {
+		return nil, errors.New("a scenario with studies needs one process, as with 'run --processes 1'")
+	}
 	hospitals := slices.Compact(slices.Sorted(slices.Values(options.Indexes)))
 	if len(hospitals) == 0 || hospitals[0] < 0 || slices.Max(hospitals) >= len(source.scenario.Hospitals) {
 		return nil, fmt.Errorf("the hospital indexes are %v, expected some of 0 to %d",

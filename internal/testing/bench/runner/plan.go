@@ -23,6 +23,7 @@ import (
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/bench/injector"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
+	"tavora.example/fedledger/internal/testing/bench/studies"
 	"tavora.example/fedledger/internal/transport"
 )
 
@@ -176,6 +177,13 @@ func (source *plan) listWorkstations(hospitals []int) []scenario.Workstation {
 func (source *plan) newClient(validator int) *apiclient.Endpoint {
 	hospital := localcluster.GetServer(source.genesis, validator)
 	return apiclient.NewEndpoint(transport.Dialer{Key: source.auditorKey}, hospital.Address, hospital.Key)
+}
+
+// newStudyClient is newClient with the key of a workstation of the lead of study id, which never leaves.
+func (source *plan) newStudyClient(id membership.StudyID, validator int) (*apiclient.Endpoint, error) {
+	workstations := source.listWorkstations(source.scenario.FindStudy(id).Hospitals[:1])
+	consortium := studies.Consortium{Genesis: source.genesis}
+	return consortium.NewEndpoint(source.layout.GetWorkstationDirectory(workstations[0].Index), validator)
 }
 
 // computeStallTimeout returns a time that no phase of a working round can exceed.

@@ -63,7 +63,7 @@ func Run(ctx context.Context, input *scenario.Scenario, options RunOptions) (err
 	if err != nil {
 		return err
 	}
-	if options.ProcessCount == 0 {
+	if options.ProcessCount == 0 && !input.HasStudies() {
 		options.ProcessCount, err = countRunnerProcesses(input)
 		if err != nil {
 			return err

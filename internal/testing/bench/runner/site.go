@@ -79,6 +79,13 @@ func (site *site) execute(ctx context.Context, finish func(*record.Part) error) 
 	if err != nil {
 		return err
 	}
+	if site.plan.scenario.HasStudies() {
+		part, err := site.recordStudies(ctx, fleetOptions.Logger)
+		if err != nil {
+			return err
+		}
+		return finish(part)
+	}
 	workstations, err := fleet.New(fleetOptions)
 	if err != nil {
 		return err
@@ -173,11 +180,10 @@ func (site *site) runRounds(
 	if err := group.Wait(); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	return site.waitForLastResult(ctx, progress)
+	return site.waitForResult(ctx, progress, site.plan.scenario.RoundCount)
 }
 
-func (site *site) waitForLastResult(ctx context.Context, progress *monitor.Monitor) error {
-	lastRound := site.plan.scenario.RoundCount
+func (site *site) waitForResult(ctx context.Context, progress *monitor.Monitor, lastRound int) error {
 	if err := progress.WaitForPhase(ctx,
 		monitor.Position{Round: lastRound + 1, Phase: protocol.PhaseCheckIn}); err != nil {
 		return err

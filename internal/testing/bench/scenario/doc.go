@@ -28,6 +28,26 @@
 //   - firewall: Optional: drop or refuse. Workstations reach only their own hospital, and one without a receipt asks
 //     it for the outcome after the round.
 //   - settings: Optional overrides of the ledger's settings, such as {"round_period": "1m", "max_batch_size": 1}.
+//   - studies: Optional, in place of rounds and expect.outcomes. See below.
+//
+// # Studies
+//
+// The runner creates, joins and pauses the studies, and then resumes them together. A validator fault counts its round
+// from there, over all studies. The run ends once each study has its published rounds. It needs one machine, and has no
+// workstation_faults, links, firewall or spread of arrivals.
+//
+//   - name, rounds: rounds is the limit in the terms. "default" is study 0, which stays paused unless it is listed, and
+//     takes only these two, offline, dropout_fraction and expect.
+//   - hospitals, invited_hospitals: The participants that join, with the lead first, and those that never answer.
+//   - workstation_limit: Optional. Each hospital joins with only its first so many workstations.
+//   - collusion_limit, parameters: As in the terms, for a model of one tensor.
+//   - settings: Optional strings, as for "governance propose study --set". The default is privacy=exact with the
+//     scenario's deadlines. Under "differential", state privacy_unit=workstation, clip_norm, round_rho and max_rho.
+//     A round_rho of 200 protects nobody, but lets the check detect one missing update.
+//   - offline, dropout_fraction: Optional. No workstation runs; that part of them only checks in.
+//   - departure: Optional hospital, release and phase (check_in, submit). The hospital leaves in that phase of the
+//     round for that release, and the uploads wait until it has.
+//   - expect: published, and optionally max_aborted, which leaves out the rounds that end for a governance change.
 //
 // # Workstation faults
 //

@@ -35,6 +35,8 @@ type Scenario struct {
 	Firewall string `json:"firewall,omitempty"`
 	// Links limits the wide-area links of hospitals.
 	Links []Link `json:"links,omitempty"`
+	// Studies, unless it is empty, replaces RoundCount.
+	Studies []*Study `json:"studies,omitempty"`
 	// Settings overrides keys of membership.Settings.
 	Settings json.RawMessage `json:"settings,omitempty"`
 }

@@ -24,6 +24,9 @@ func (scenario *Scenario) Validate() error {
 		checkRange("the length of hospitals", hospitalCount, membership.MinValidators, membership.MaxTotalHospitals),
 		checkRange("validator_count", scenario.CountValidators(), membership.MinValidators,
 			min(hospitalCount, membership.MaxValidators)))
+	if err == nil {
+		err = scenario.validateStudies()
+	}
 	if err != nil {
 		return err
 	}
@@ -39,7 +42,7 @@ func (scenario *Scenario) Validate() error {
 		checkEach("hospitals", scenario.Hospitals, 0, membership.MaxWorkstations),
 		checkRange("the sum of hospitals", workstationCount, 1, membership.MaxWorkstations),
 		checkRange("parameters", scenario.ParameterCount, 1, model.MaxParameterCount),
-		checkRange("rounds", scenario.RoundCount, 1, maxRoundCount),
+		checkRange("rounds", scenario.countRounds(), 1, maxRoundCount),
 		checkChoice("arrival.distribution", scenario.Arrival.Distribution, ArrivalBurst, ArrivalUniform,
 			ArrivalLognormal),
 		checkChoice("firewall", scenario.Firewall, "", FirewallDrop, FirewallRefuse),
@@ -73,7 +76,7 @@ func (scenario *Scenario) validateFault(prefix string, fault ValidatorFault) err
 	problems := []error{
 		checkChoice(prefix+"kind", fault.Kind, slices.Concat(validatorFaultKinds, undrawnFaultKinds)...),
 		checkEach(prefix+"validators", fault.Validators.Indexes, 0, len(scenario.Hospitals)-1),
-		checkRange(prefix+"round", fault.Round, 1, scenario.RoundCount),
+		checkRange(prefix+"round", fault.Round, 1, scenario.countRounds()),
 		checkChoice(prefix+"phase", fault.Phase, protocol.PhaseCheckIn.String(), protocol.PhaseSubmit.String(),
 			protocol.PhaseRecovery.String()),
 		checkRange(prefix+"delay_s", fault.Delay, 0, maxSeconds),
