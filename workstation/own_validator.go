@@ -125,7 +125,9 @@ func (client *Client) refreshFromOtherGateways(ctx context.Context) {
 	}
 	defer opened.Close()
 	// Gateways change only between rounds, so each opening crosses the hospital's link once.
-	request := protocol.Request{Operation: protocol.GetOpening, Round: client.trust.GetLatestRound() + 1, IsAnyStudy: true}
+	request := protocol.Request{
+		Operation: protocol.GetOpening, Round: client.trust.GetLatestRound() + 1, IsAnyStudy: true,
+	}
 	response, err := (&attempt{client: client, target: target, connection: opened}).call(ctx, request)
 	if err == nil {
 		_, _ = client.trust.VerifyOpening(response, request.Round) // The next refresh asks another validator.

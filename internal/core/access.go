@@ -78,8 +78,8 @@ func (access *Access) IsOwnHospital(key identity.PublicKey) bool {
 	return access.GetHospital(key) == access.GetHospital(access.Self)
 }
 
-// MayReadStudy is the rule for all that a study has beyond the log: its openings, rosters, tasks and artifacts. It admits
-// the workstations that have joined, and the gateways of their hospitals. study is nil if it does not exist.
+// MayReadStudy is the rule for all that a study has beyond the log: its openings, rosters, tasks and artifacts. It
+// admits the workstations that have joined, and the gateways of their hospitals. study is nil if it does not exist.
 func (access *Access) MayReadStudy(key identity.PublicKey, study *membership.Study) bool {
 	if study == nil || study.GetID() == 0 {
 		return study != nil
@@ -92,8 +92,8 @@ func (access *Access) MayReadStudy(key identity.PublicKey, study *membership.Stu
 	return isGateway && study.IsJoinedBy(&context.Membership.Hospitals[gateway.GetHospital()])
 }
 
-// CountStudies returns how many studies beside study 0 the client with key may serve at once. An agent also asks its own
-// gateway about those that its hospital has yet to join.
+// CountStudies returns how many studies beside study 0 the client with key may serve at once. An agent also asks its
+// own gateway about those that its hospital has yet to join.
 func (access *Access) CountStudies(key identity.PublicKey) (studyCount int) {
 	if access.HasTasks && access.IsOwnHospital(key) {
 		return membership.MaxActiveStudies

@@ -17,8 +17,8 @@ import (
 // repeated within two stall timeouts.
 const ownValidatorTimeout = 3 * transfer.StallTimeout
 
-// requestRetention is for how long an artifact outlasts the last request for it in a ledger with tasks, where the rounds
-// of another study may be shorter than its download.
+// requestRetention is for how long an artifact outlasts the last request for it in a ledger with tasks, where the
+// rounds of another study may be shorter than its download.
 const requestRetention = 20 * time.Second
 
 type studyArtifact struct {

@@ -241,7 +241,9 @@ func (reader *reader) readModels(study membership.StudyID, firstRound uint64) *a
 
 // readAgreed reads a single-use answer that has no proof, and on which f+1 validators agree.
 func (reader *reader) readAgreed(request protocol.Request) *answer {
-	return reader.readOnce(request, func(*submission.Trust, *protocol.Response) (any, error) { return nil, errUnproven })
+	return reader.readOnce(request, func(*submission.Trust, *protocol.Response) (any, error) {
+		return nil, errUnproven
+	})
 }
 
 // readOnce reads a single-use answer, or a refusal on which f+1 validators agree.

@@ -71,7 +71,9 @@ func (tracker *studyTracker) enterRound(opening *protocol.Opening, first *round.
 	tracker.references = first.Tasks
 	tracker.shown = newStudy(opening)
 	tracker.clock.RecordTasks(tracker.light.Host.Now(), first.Tasks, isLive)
-	maps.DeleteFunc(tracker.tasks, func(id membership.StudyID, _ *answer) bool { return tracker.findReference(id) == nil })
+	maps.DeleteFunc(tracker.tasks, func(id membership.StudyID, _ *answer) bool {
+		return tracker.findReference(id) == nil
+	})
 }
 
 func (tracker *studyTracker) findReference(id membership.StudyID) *round.TaskReference {

@@ -2,10 +2,12 @@ package light_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
@@ -207,7 +209,74 @@ func TestWorkstationMayKeepConnectionsForEachStudy(t *testing.T) {
 	_, joined := fixture.startStudy("lung", 31, 0, 1, 2)
 	actual = append(actual, countStudies(fixture.member, fixture.own[0]), countStudies(joined[0].Home, joined[0]),
 		countStudies(fixture.Validators[1], joined[0]), countStudies(fixture.Validators[1], fixture.own[0]))
-	if expected := []int{0, membership.MaxActiveStudies, membership.MaxActiveStudies, 1, 0}; !slices.Equal(actual, expected) {
+	expected := []int{0, membership.MaxActiveStudies, membership.MaxActiveStudies, 1, 0}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("the counts are %v, expected %v", actual, expected)
+	}
+}
+
+func TestValidatorCannotGiveAMemberAPublicOpeningOrAnOldTask(t *testing.T) {
+	fixture := newStudyFixture(t)
+	id, joined := fixture.startStudy("lung", 31, 0, 1, memberIndex)
+	taskRequest := protocol.Request{Operation: protocol.GetTask, Study: id}
+	oldTask := joined[0].Home.Call(joined[0].Key, taskRequest)
+	falsifiedCounts := map[string]int{}
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind != wire.KindQueryAnswer {
+			return
+		}
+		answer := nodetest.Decode[protocol.QueryAnswer](envelope.Message.Header)
+		if answer.Response.Proof == nil {
+			return
+		}
+		var header auditlog.Header
+		fixture.RequireNoError(json.Unmarshal([]byte(answer.Response.Proof.Entry), &header))
+		entryType := header.Type
+		switch {
+		case falsifiedCounts[entryType] > 0:
+			return
+		case entryType == auditlog.TypeRoundOpen && bytes.Contains(envelope.Message.Body, []byte("lung")):
+			context := fixture.Validators[envelope.From].Access.Context
+			envelope.Message = envelope.Message.WithBody(context.PublicOpeningBytes)
+		case entryType == auditlog.TypeTask:
+			answer.Response.Proof = oldTask.Proof
+			envelope.Message = wire.NewMessage(wire.KindQueryAnswer, answer).WithBody(oldTask.Task)
+		default:
+			return
+		}
+		falsifiedCounts[entryType]++
+	}
+	fixture.RunRound(joined...)
+	fixture.RunRound(joined...)
+	actual := fixture.member.Call(fixture.own[0].Key, taskRequest).Task
+	if !bytes.Equal(actual, fixture.GetSnapshot().EncodeTask(id)) || len(falsifiedCounts) != 2 {
+		t.Errorf("the member has task %d after the false answers %v, expected the latest after one of each",
+			nodetest.Decode[protocol.Opening](actual).Task, falsifiedCounts)
+	}
+}
+
+func TestShortRoundsDoNotRestartTheDownloadOfALargeModel(t *testing.T) {
+	const largeParameterCount = 2_000_000
+	fixture := newStudyFixture(t)
+	hospitals := []int{0, 1, memberIndex}
+	_, small := fixture.startStudy("small", 31, hospitals...)
+	id := fixture.CreateStudy(nodetest.StudyOptions{
+		Name: "large", Hospitals: hospitals, ParameterCount: largeParameterCount,
+		Settings: map[string]string{"training_time": "1h"},
+	})
+	fixture.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.To == memberIndex && envelope.Message.Kind == wire.KindArtifact {
+			envelope.Delay = 300 * time.Millisecond
+		}
+	}
+	fixture.JoinStudy(id, hospitals...)
+	const fileBytes = 4 * largeParameterCount
+	roundCount := 0
+	for ; fixture.countArtifactBytes(fixture.getModel(id)) < fileBytes; roundCount++ {
+		fixture.RunRound(small...)
+	}
+	fixture.requireAccess(t, fixture.own[0], id, fixture.getModel(id))
+	if sizeBytes := fixture.countArtifactBytes(fixture.getModel(id)); roundCount < 3 || sizeBytes > fileBytes*11/10 {
+		t.Errorf("the member got %d bytes in %d rounds, expected about %d in several", sizeBytes, roundCount, fileBytes)
 	}
 }

@@ -237,8 +237,8 @@ func (manager *roleManager) updateGateway(canStart bool) {
 // statement is final only once the log has a time after its period.
 const maxPausedRoundAge = time.Hour
 
-// updateCheckIn reports whether the timer of the check-in phase may run. That takes a check-in or, so that an idle study
-// stops no other, the study's due time.
+// updateCheckIn reports whether the timer of the check-in phase may run. That takes a check-in or, so that an idle
+// study stops no other, the study's due time.
 func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	state := manager.state
 	timer := manager.roles.timer
@@ -264,8 +264,8 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	return true
 }
 
-// updateIdleRound asks to end a round without a check-in if it has reached maxPausedRoundAge, or with isEndNeeded, which
-// reports that a change or another study waits.
+// updateIdleRound asks to end a round without a check-in if it has reached maxPausedRoundAge, or with isEndNeeded,
+// which reports that a change or another study waits.
 func (manager *roleManager) updateIdleRound(isEndNeeded bool) {
 	state := manager.state
 	roles := manager.roles

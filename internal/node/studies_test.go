@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,9 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -18,14 +22,16 @@ import (
 var studyHospitals = []int{0, 1, 2}
 
 // newPausedCluster returns four validators with two workstations each, whose study 0 is paused.
-func newPausedCluster(t *testing.T) *nodetest.Cluster {
+func newPausedCluster(t testing.TB) *nodetest.Cluster {
 	cluster := nodetest.NewCluster(t, 4, 2)
 	cluster.ApproveChange(governance.Change{Kind: governance.PauseTraining})
 	return cluster
 }
 
 // startStudy creates and joins a study of studyHospitals. settings alternates names and values.
-func startStudy(cluster *nodetest.Cluster, name string, parameterCount int, settings ...string) []*nodetest.Workstation {
+func startStudy(
+	cluster *nodetest.Cluster, name string, parameterCount int, settings ...string,
+) []*nodetest.Workstation {
 	options := nodetest.StudyOptions{
 		Name: name, Hospitals: studyHospitals, ParameterCount: parameterCount, Settings: map[string]string{},
 		Trainer: []byte(name),
@@ -144,7 +150,8 @@ func TestProposalOfAStudyNeedsItsTrainer(t *testing.T) {
 	change, body := nodetest.NewStudyChange(nodetest.StudyOptions{
 		Name: "lung", Hospitals: studyHospitals, ParameterCount: 5, Trainer: []byte("archive"),
 	})
-	refusal := cluster.Validators[0].UploadProposal(change, bytes.Replace(body, []byte("archive"), []byte("another"), 1)).Refusal
+	wrongBody := bytes.Replace(body, []byte("archive"), []byte("another"), 1)
+	refusal := cluster.Validators[0].UploadProposal(change, wrongBody).Refusal
 	if refusal == nil || !strings.Contains(refusal.Reason, "the trainer's archive has digest") {
 		t.Fatalf("the refusal is %v, expected one of the archive", refusal)
 	}
@@ -163,7 +170,8 @@ func runUntilBackoff(t *testing.T, cluster *nodetest.Cluster, studies ...[]*node
 	t.Helper()
 	cluster.RunFor(4 * time.Minute)
 	for _, joined := range studies {
-		if view, _ := cluster.GetSnapshot().GetStudy(joined[0].Study); time.Duration(view.Schedule.Backoff) < 8*time.Minute {
+		view, _ := cluster.GetSnapshot().GetStudy(joined[0].Study)
+		if time.Duration(view.Schedule.Backoff) < 8*time.Minute {
 			t.Fatalf("the schedule is %+v, expected a backoff of 8m or more", view.Schedule)
 		}
 	}
@@ -214,5 +222,101 @@ func TestWaitingWorkstationsEndTheBackoffOnceOnABusyLedger(t *testing.T) {
 	}
 	if emptyCount := cluster.GetSnapshot().Domain.Round - firstRound - roundCount; emptyCount != 1 {
 		t.Errorf("the study whose workstations never check in had %d rounds, expected 1", emptyCount)
+	}
+}
+
+func TestRoundIsInvestigatedDuringOneOfAStudyWithAnotherLayout(t *testing.T) {
+	cluster := newPausedCluster(t)
+	investigated := startStudy(cluster, "layers", 40, "mask_layer_count", "2", "investigation_interval", "1")
+	other := startStudy(cluster, "plain", 7, "mask_layer_count", "1")
+	// The studies take turns once the backoffs of the setup have ended.
+	awaitRound(cluster, slices.Concat(investigated, other)...)
+	for range 4 {
+		cluster.RunFor(2 * time.Second)
+		cluster.RunRound([][]*nodetest.Workstation{investigated, other}[cluster.GetSnapshot().OpenStudy-1]...)
+	}
+	if cluster.GetSnapshot().OpenStudy == other[0].Study {
+		cluster.RunRound(other...)
+	}
+	result := cluster.RunRound(investigated...)
+	next := cluster.RunRound(other...)
+	if outcome := cluster.WaitForInvestigation(result.Round); outcome == auditlog.OutcomeFailed ||
+		next.Round != result.Round+1 {
+		t.Errorf("round %d has an investigation %q and the other study round %d, expected no failure and the next",
+			result.Round, outcome, next.Round)
+	}
+}
+
+func TestValidatorsBuildTheModelOfALeadsQuery(t *testing.T) {
+	cluster := newPausedCluster(t)
+	id := cluster.CreateStudy(nodetest.StudyOptions{
+		Name: "lung", Hospitals: studyHospitals, ParameterCount: 5, QueryLimit: 1,
+	})
+	cluster.JoinStudy(id, studyHospitals...)
+	manifest := &model.Manifest{MaxRowCount: 1000, Tensors: []model.TensorSpec{
+		{Name: "count", DType: safetensors.I64, Shape: []int{4}, Rule: model.Summed, Bound: 1},
+	}}
+	plan := cluster.GetSnapshot().Membership.GetStudy(id).Terms.Plan
+	plan.Name = "ages"
+	plan.RoundLimit = 1
+	plan.QueryLimit = 0
+	plan.Query = &membership.Query{
+		Definition: []byte("{}"), Workstations: []string{"workstation-0", "workstation-2", "workstation-4"},
+	}
+	settings := map[string]string{"privacy": "exact"}
+	query := governance.NewStudyChange(plan, manifest, manifest.NewZeroFile(), settings, nil)
+	query.Study = id
+	cluster.Validators[0].SubmitAction(&governance.Action{Lead: &query})
+	cluster.WaitUntil("the query", func() bool { return cluster.GetSnapshot().Membership.GetStudy(id+1) != nil })
+	client := cluster.JoinStudy(id+1, 1)[0]
+	request := protocol.Request{Operation: protocol.GetArtifact, Study: client.Study, Digest: &query.Model}
+	if response := client.Home.Call(client.Key, request); !bytes.Equal(response.Body, manifest.NewZeroFile()) {
+		t.Errorf("the model gets %v and %d bytes, expected the file of zeros", response.Refusal, len(response.Body))
+	}
+}
+
+// startBusyStudies gives each study a full history of artifacts, and has each workstation wait for the tasks of all.
+func startBusyStudies(b *testing.B, studyCount int) (runNextRound func()) {
+	cluster := newPausedCluster(b)
+	var studies [][]*nodetest.Workstation
+	for index := range studyCount {
+		studies = append(studies, startStudy(cluster, fmt.Sprint("study-", index), 1000))
+	}
+	var awaitTask func(*nodetest.Workstation)
+	awaitTask = func(client *nodetest.Workstation) {
+		view, _ := cluster.GetSnapshot().GetStudy(client.Study)
+		request := protocol.Request{Operation: protocol.GetTask, Study: client.Study, Start: view.Task.EntryIndex + 1}
+		nodetest.OpenSession(client.Home.Core, client.Key.GetPublicKey()).HandleRequest(&request,
+			func(*protocol.Response) { cluster.RunAfter(10*nodetest.Latency, func() { awaitTask(client) }) })
+	}
+	for _, client := range slices.Concat(studies...) {
+		awaitTask(client)
+	}
+	runNextRound = func() {
+		cluster.RunRound(studies[cluster.GetSnapshot().OpenStudy-1]...)
+		cluster.Delivered = nil
+	}
+	for range studyCount * cluster.GetSnapshot().Membership.Settings.RetainedRounds {
+		runNextRound()
+	}
+	return runNextRound
+}
+
+// BenchmarkRoundAmongStudies alternates a round of a single study with one among 32, each with four validators and six
+// workstations on one core, and reports the medians.
+func BenchmarkRoundAmongStudies(b *testing.B) {
+	studyCounts := []int{1, 32}
+	runRounds := []func(){startBusyStudies(b, studyCounts[0]), startBusyStudies(b, studyCounts[1])}
+	durations := make([][]float64, len(runRounds))
+	for b.Loop() {
+		for index, runNextRound := range runRounds {
+			start := time.Now()
+			runNextRound()
+			durations[index] = append(durations[index], 1000*time.Since(start).Seconds())
+		}
+	}
+	for index, samples := range durations {
+		slices.Sort(samples)
+		b.ReportMetric(samples[len(samples)/2], fmt.Sprintf("ms/round-of-%d", studyCounts[index]))
 	}
 }

@@ -91,8 +91,8 @@ func splitFile(data []byte, manifests []*model.Manifest) (parts []model.FilePart
 	return parts
 }
 
-// writeFile writes any artifact, and returns the name of the kept blob that it needs, or "". A model of one of manifests
-// gets the compact form if that saves an eighth, which pays for the copy that reading it takes.
+// writeFile writes any artifact, and returns the name of the kept blob that it needs, or "". A model of one of
+// manifests gets the compact form if that saves an eighth, which pays for the copy that reading it takes.
 func writeFile(blobs store.Store, digest wire.Digest, data []byte, manifests []*model.Manifest) (keptName string) {
 	var stored layout
 	var ownParts, keptParts [][]byte

@@ -42,8 +42,8 @@ func (request *Request) answerArtifact() {
 	access := request.getAccess()
 	modelDigest := study.Model
 	manifest := &study.Record.Manifest
-	// All downloads of a study's current model share one copy. Another hospital still gets only two at a time, so that it
-	// cannot take most of the link's bandwidth.
+	// All downloads of a study's current model share one copy. Another hospital still gets only two at a time, so
+	// that it cannot take most of the link's bandwidth.
 	if *request.Digest != modelDigest {
 		request.ExpectBulkResponse(access.Context.MaxArtifactBytes)
 	} else if !access.IsOwnHospital(request.Key) {

@@ -105,7 +105,8 @@ func (timer *Timer) submitEarlyNotice() {
 // SubmitIdleNotice asks to end a round for which round.State.CanEndForChange holds. It leaves the deadline as it is,
 // because a check-in may still be finalized first.
 func (timer *Timer) SubmitIdleNotice() {
-	if !timer.hasIdleNotice && timer.submittedKind != protocol.PayloadRosterNotice && !timer.state.Investigation.IsOpen() {
+	if !timer.hasIdleNotice && timer.submittedKind != protocol.PayloadRosterNotice &&
+		!timer.state.Investigation.IsOpen() {
 		timer.hasIdleNotice = true
 		timer.sendNotice(protocol.PayloadIdleNotice)
 	}

@@ -30,7 +30,7 @@ var bugs = slices.Concat(
 	remoteChainBugs, relayBugs, lateRequestBugs,
 	safetyBugs, aggregateBugs, privacyBugs, creditBugs, deadlineBugs, livenessBugs, failoverBugs,
 	workstationStudyBugs,
-	policyBugs, noiseBugs, studyBugs, policyScheduleBugs, accessBugs,
+	policyBugs, noiseBugs, studyBugs, studyAccessBugs, policyScheduleBugs, accessBugs,
 	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, dataLossBugs, trustBugs, upgradeBugs,
 )
 

@@ -23,11 +23,12 @@ type StudyOptions struct {
 	ParameterCount int
 	Settings       map[string]string
 	Trainer        []byte
+	QueryLimit     int
 }
 
 // NewStudyChange returns the change that creates the study of options, and the body of its upload.
 func NewStudyChange(options StudyOptions) (change governance.Change, body []byte) {
-	plan := membership.Plan{Name: options.Name, CollusionLimit: 1}
+	plan := membership.Plan{Name: options.Name, CollusionLimit: 1, QueryLimit: options.QueryLimit}
 	for _, index := range options.Hospitals {
 		plan.Participants = append(plan.Participants, fmt.Sprint("hospital-", index))
 	}
