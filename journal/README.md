@@ -166,6 +166,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Model review of the round's code](review-findings.md) | Repair and the close bound, by [close-bound.md](close-bound.md); unlimited requests, by [flood-budgets.md](flood-budgets.md); delayed batches, by [deadline-notices.md](deadline-notices.md#what-faulty-hospitals-could-do-to-a-deadline) |
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |
+| [A model review of studies and queries](review-of-studies.md) | |
 | [A model review of governance, operators, invitations, spooling and witnesses](review-of-operator-paths.md) | |
 | [A model review of noise, votes, unmasking and replaced tests](review-of-noise-and-replaced-tests.md) | |
 | [A model review of backoff, readiness and early repair](review-of-backoff-and-early-repair.md) | |

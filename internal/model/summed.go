@@ -26,6 +26,11 @@ const (
 	// NoiseTensorName names the last tensor of a noisy file, which has the Bound 0. The round sets it to the standard
 	// deviation of the noise in an element of any other tensor, divided by the Bound of that tensor.
 	NoiseTensorName = "noise_deviation"
+	// SaltTensorName names the optional last tensor of an exact file, which has the Bound 0. Each workstation adds a
+	// random digit to each element, because anybody could otherwise try likely totals against the digest in the log.
+	SaltTensorName = "salt"
+	// SaltLength elements hold 192 bits from one workstation.
+	SaltLength = 64
 
 	// With these, the budgets of the largest batch fit the norm proof, so no digit depends on the roster.
 	summedDigitBits = 3
@@ -42,8 +47,8 @@ func (manifest *Manifest) hasNoisySums() bool {
 
 // listSumTensors returns the tensors that a workstation sends.
 func (manifest *Manifest) listSumTensors() []TensorSpec {
-	if manifest.hasNoisySums() {
-		return manifest.Tensors[:len(manifest.Tensors)-1]
+	if last := len(manifest.Tensors) - 1; manifest.Tensors[last].Bound == 0 {
+		return manifest.Tensors[:last]
 	}
 	return manifest.Tensors
 }
@@ -51,6 +56,7 @@ func (manifest *Manifest) listSumTensors() []TensorSpec {
 func (manifest *Manifest) validateSums() error {
 	for index, spec := range manifest.Tensors {
 		isNoise := manifest.hasNoisySums() && index == len(manifest.Tensors)-1
+		isSalt := index > 0 && index == len(manifest.Tensors)-1 && spec.Name == SaltTensorName && spec.Bound == 0
 		switch {
 		case (spec.Rule == Summed) != manifest.IsSummed():
 			return fmt.Errorf("tensor %q has rule %q with max_row_count=%d, expected the rule %q in all tensors and "+
@@ -64,7 +70,7 @@ func (manifest *Manifest) validateSums() error {
 		case isNoise && (index == 0 || spec.Name != NoiseTensorName || spec.Bound != 0 || len(spec.Shape) > 0):
 			return fmt.Errorf("the last tensor is %q, expected the sums and then a scalar %q with bound=0",
 				spec.Name, NoiseTensorName)
-		case !isNoise && (spec.Bound < 1 || spec.Bound > MaxRowBound || spec.Bound != math.Floor(spec.Bound)):
+		case !isNoise && !isSalt && (spec.Bound < 1 || spec.Bound > MaxRowBound || spec.Bound != math.Floor(spec.Bound)):
 			return fmt.Errorf("tensor %q has bound=%g, expected an integer from 1 to %d",
 				spec.Name, spec.Bound, MaxRowBound)
 		}
@@ -85,7 +91,7 @@ func (manifest *Manifest) getMaxSum(spec TensorSpec) uint64 {
 
 // countSummedDigits returns the number of integers of each element of spec. The highest is at most about the base.
 func (manifest *Manifest) countSummedDigits(spec TensorSpec) int {
-	if spec.Rule != Summed || spec.DType != safetensors.I64 {
+	if spec.Rule != Summed || spec.DType != safetensors.I64 || spec.Bound == 0 {
 		return 1
 	}
 	return (bits.Len64(manifest.getMaxSum(spec)) + summedDigitBits - 1) / summedDigitBits
@@ -158,7 +164,7 @@ func (manifest *Manifest) encodeSums(destination []int32, data []byte, encoding 
 	getCarryDistribution().FillSamples(noise, prg.NewWordStream(seed))
 	clear(destination)
 	position := 0
-	for tensorIndex, spec := range manifest.Tensors {
+	for tensorIndex, spec := range manifest.listSumTensors() {
 		lowDigitCount := manifest.countSummedDigits(spec) - 1
 		for _, value := range sums[tensorIndex] {
 			for range lowDigitCount {
@@ -170,6 +176,13 @@ func (manifest *Manifest) encodeSums(destination []int32, data []byte, encoding 
 			destination[position] = int32(value)
 			position++
 		}
+	}
+	salt := make([]byte, manifest.GetUpdateLength(nil)-position)
+	if _, err := io.ReadFull(random, salt); err != nil {
+		return fmt.Errorf("read the salt: %w", err)
+	}
+	for index, value := range salt {
+		destination[position+index] = int32(value % (1 << summedDigitBits))
 	}
 	return nil
 }

@@ -120,7 +120,7 @@ func (definition *Definition) computeBound(term []int) float64 {
 	return bound
 }
 
-// NewManifest returns the tensors of all Tables, in order. Under differential privacy that of the noise follows.
+// NewManifest returns the tensors of all Tables, in order. That of the noise or of the salt follows.
 func (definition *Definition) NewManifest() *model.Manifest {
 	manifest := &model.Manifest{MaxRowCount: definition.MaxRowCount}
 	dtype := safetensors.I64
@@ -147,6 +147,8 @@ func (definition *Definition) NewManifest() *model.Manifest {
 	}
 	if definition.IsDifferential {
 		addTensor(model.NoiseTensorName, []int{}, 0)
+	} else {
+		addTensor(model.SaltTensorName, []int{model.SaltLength}, 0)
 	}
 	return manifest
 }

@@ -2,6 +2,7 @@ package round_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -280,4 +282,30 @@ func TestLeadCannotTakeTheNameOfAProposedStudy(t *testing.T) {
 	ledger := newLungLedger(t, newExactSettings())
 	ledger.requireOutcome(1, newProposal(newQueryChange("ages", lungHospitals, true)), "")
 	ledger.requireOutcome(0, governance.Action{Lead: new(newLeadQuery("ages", false))}, "an open proposal")
+}
+
+func TestSilentParticipantStopsNoQueryWithNoise(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.applyChange(newQueryChange("ages", []int{0, 1, 2, 3}, true))
+	ledger.joinStudy(1, 0, 1, 2)
+	ledger.advanceTime(30 * 24 * time.Hour)
+	ledger.endForChange()
+	knownissue.ExpectFailure(t, "a query waits for a silent participant", func() error {
+		if ledger.getStudy(1).Task.Number == 0 {
+			return errors.New("the query has no task after 30 days")
+		}
+		return nil
+	})
+}
+
+func TestUnjoinedQueryOfALeadBlocksNoOtherCohort(t *testing.T) {
+	ledger := newLungLedger(t, newExactSettings())
+	ledger.applyLeadChange(newLeadQuery("unjoined", false))
+	outcome := ledger.submit(1, newProposal(newQueryChange("ages", []int{1, 2, 3}, false)))
+	knownissue.ExpectFailure(t, "a lead's exact query binds hospitals that have not joined it", func() error {
+		if outcome.Refusal != "" {
+			return errors.New(outcome.Refusal)
+		}
+		return nil
+	})
 }

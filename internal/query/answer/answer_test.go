@@ -1,6 +1,7 @@
 package answer
 
 import (
+	cryptorand "crypto/rand"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -47,6 +48,34 @@ func checkEstimates(t *testing.T, answer *Answer, expected map[string]float64, t
 		if actual, isFound := values[name]; !isFound || !(math.Abs(actual.Estimate-estimate) <= tolerance) {
 			t.Errorf("%s is %v, expected %g", name, actual.Estimate, estimate)
 		}
+	}
+}
+
+// The log states the digest of a result to members and auditors outside the query, who could try each likely total.
+func TestDigestOfAnExactResultDoesNotFollowFromItsTotals(t *testing.T) {
+	definition := querytest.Parse(querytest.Exact + querytest.AllKinds)
+	manifest := definition.NewManifest()
+	sums := querytest.ComputeSums(definition, drawRows(1, 20))
+	encoding := model.Encoding{MemberCount: 1}
+	weight := model.Weight{SampleCount: 1, TotalSampleCount: 1}
+	budgets := manifest.NewBudgets(encoding)
+	isSeen := map[string]bool{}
+	for range 3 {
+		update := make([]int32, manifest.GetUpdateLength(nil))
+		querytest.RequireValue(manifest.EncodeUpdate(update, nil, querytest.EncodeSums(definition, sums), encoding,
+			weight, cryptorand.Reader))
+		querytest.RequireValue(0, budgets.CheckEncoded(update, weight))
+		test := model.NewNormTest(model.ComputeNorm(update), budgets.ComputeBudget(weight), 1)
+		result, _ := manifest.ApplyAggregate(manifest.NewZeroFile(), update, encoding, weight, test)
+		for index, table := range slices.Concat(querytest.RequireValue(readTotals(definition, result)).tables...) {
+			if !slices.Equal(table.integers, sums[index]) {
+				t.Fatalf("tensor %d is %v, expected %v", index, table.integers, sums[index])
+			}
+		}
+		if isSeen[string(result)] {
+			t.Fatal("two rounds with the same totals have the same result")
+		}
+		isSeen[string(result)] = true
 	}
 }
 

@@ -161,9 +161,10 @@ func EncodeSums(definition *query.Definition, sums [][]int64) []byte {
 	}))
 }
 
-// NewResult returns the file that the round of an exact query releases for the totals sums.
+// NewResult returns the file that the round of an exact query releases for the totals sums, with a salt of zeros.
 func NewResult(definition *query.Definition, sums [][]int64) []byte {
-	return RequireValue(definition.NewManifest().Canonicalize(EncodeSums(definition, sums)))
+	salted := append(slices.Clip(sums), make([]int64, model.SaltLength))
+	return RequireValue(definition.NewManifest().Canonicalize(EncodeSums(definition, salted)))
 }
 
 // NewNoisyResult is NewResult under differential privacy, with noise that has deviation in a count.

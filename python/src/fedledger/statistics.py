@@ -42,7 +42,7 @@ def send_rows(task: Task, frame: pd.DataFrame, *, decimal_mark: str = ".") -> Ou
     query = _get_query(task)
     metadata = task._create_metadata("sample_count", 1)  # The count is public, unlike the number of rows.
     sums = compute_sums(query, frame, decimal_mark=decimal_mark)
-    # Under differential privacy, the model has one more tensor. The agent checks the names and shapes.
+    # The model has one more tensor, for the noise or the salt. The agent checks the names and shapes.
     tensors = {name: StoredTensor("I64", array) for name, array in zip(task._model, sums, strict=False)}
     task._is_sent = True
     return task._send_file(encode_file(tensors, metadata))

@@ -32,7 +32,7 @@ def read_frame() -> pd.DataFrame:
 
 
 def check_sums(sums: list[Any]) -> None:
-    assert [list(tensor.shape) for tensor in sums] == [spec["shape"] for spec in GOLDEN["manifest"]["tensors"]]
+    assert [list(tensor.shape) for tensor in sums] == [spec["shape"] for spec in GOLDEN["manifest"]["tensors"][:-1]]
     assert [tensor.ravel().tolist() for tensor in sums] == GOLDEN["sums"]
 
 
@@ -148,5 +148,5 @@ def test_command_sends_the_sums_without_the_row_count(manifest: str, tmp_path: P
     environment = os.environ | {f"FEDLEDGER_{name}": str(value) for name, value in fields.items()}
     subprocess.check_call([sys.executable, "-m", "fedledger.statistics", "rows.csv"], cwd=tmp_path, env=environment)
     arrays = fedledger.load_arrays(tmp_path / "output")
-    check_sums([arrays[spec["name"]] for spec in GOLDEN["manifest"]["tensors"]])
+    check_sums([arrays[spec["name"]] for spec in GOLDEN["manifest"]["tensors"][:-1]])
     assert b'"fedledger.sample_count": "1"' in (tmp_path / "output").read_bytes()
