@@ -70,7 +70,8 @@ func (manifest *Manifest) validateSums() error {
 		case isNoise && (index == 0 || spec.Name != NoiseTensorName || spec.Bound != 0 || len(spec.Shape) > 0):
 			return fmt.Errorf("the last tensor is %q, expected the sums and then a scalar %q with bound=0",
 				spec.Name, NoiseTensorName)
-		case !isNoise && !isSalt && (spec.Bound < 1 || spec.Bound > MaxRowBound || spec.Bound != math.Floor(spec.Bound)):
+		case isNoise || isSalt:
+		case spec.Bound < 1 || spec.Bound > MaxRowBound || spec.Bound != math.Floor(spec.Bound):
 			return fmt.Errorf("tensor %q has bound=%g, expected an integer from 1 to %d",
 				spec.Name, spec.Bound, MaxRowBound)
 		}
