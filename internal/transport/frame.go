@@ -67,8 +67,8 @@ type Heartbeat struct {
 	NextDelay time.Duration
 	// IsUnready tells a client that the gateway is not ready, although it keeps the request.
 	IsUnready bool
-	// IsStarved tells a client or a peer that the sender lacks CPU time, so that the next heartbeat may take StarvationAllowance
-	// longer.
+	// IsStarved tells a client or a peer that the sender lacks CPU time, so that the next heartbeat may take
+	// StarvationAllowance longer.
 	IsStarved bool
 	// ReceivedCount is the number of messages that a validator has read from this connection. For a client that waits
 	// for a model, it is 1 if the gateway has received chunks from its peers since the last heartbeat. For one that

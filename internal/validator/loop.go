@@ -24,8 +24,8 @@ const (
 
 	// maxUrgentRunLength keeps a peer that floods the consensus lane from starving the other classes.
 	maxUrgentRunLength = 32
-	// After urgent events have kept others waiting for maxUrgentRunTime, those get a turn of half that time. Otherwise a
-	// saturated loop would never reach the payloads whose absence causes the urgent work (journal/late-validators.md).
+	// After urgent events have kept others waiting for maxUrgentRunTime, those get a turn of half that time. Otherwise
+	// a saturated loop would never reach the payloads whose absence causes the urgent work (journal/late-validators.md).
 	maxUrgentRunTime = 10 * time.Millisecond
 )
 
@@ -73,7 +73,8 @@ func (loop *eventLoop) postFrom(source any, class eventClass, event func()) {
 func (loop *eventLoop) takeEvent() func() {
 	loop.mutex.Lock()
 	defer loop.mutex.Unlock()
-	if loop.queues[classUrgent].eventCount == 0 || loop.urgentRunLength == maxUrgentRunLength || loop.otherTurnTime > 0 {
+	isOtherTurn := loop.urgentRunLength == maxUrgentRunLength || loop.otherTurnTime > 0
+	if loop.queues[classUrgent].eventCount == 0 || isOtherTurn {
 		loop.urgentRunLength = 0
 		for range classCount - 1 {
 			loop.lastOtherClass = loop.lastOtherClass%(classCount-1) + 1

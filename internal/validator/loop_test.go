@@ -51,7 +51,8 @@ func TestSlowUrgentEventsLeaveTheOthersAThirdOfTheTime(t *testing.T) {
 		for handledCount < payloadCount {
 			loop.takeEvent()()
 		}
-		if elapsed, expected := time.Since(start), 3*payloadCount*payloadTime; (elapsed - expected).Abs() > expected/10 {
+		elapsed, expected := time.Since(start), 3*payloadCount*payloadTime
+		if (elapsed - expected).Abs() > expected/10 {
 			t.Errorf("the payloads took %v, expected about %v", elapsed, expected)
 		}
 	})

@@ -162,8 +162,8 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 	}
 }
 
-// countChunks returns a count that grows with the transfers for which exchange may wait: the gateway's fetch of a model,
-// or the uploads that share its local network.
+// countChunks returns a count that grows with the transfers for which exchange may wait: the gateway's fetch of a
+// model, or the uploads that share its local network.
 func (client *client) countChunks(exchange *exchange) uint64 {
 	switch {
 	case exchange.operation == protocol.BeginUpload, exchange.operation == protocol.FinishUpload:
