@@ -60,7 +60,7 @@ func TestStepsThatKeepTheDigestKeepTheirOwnState(t *testing.T) {
 			OptimizerStateDigest: deriveModel(next.Domain.Round),
 		}
 		next.Domain.Round++
-		ledger.carryModel(&next, nil)
+		ledger.carryStudy(&next, 0, nil)
 		ledger.openRound(&next)
 	}
 	if expected := 1 + ledger.Membership.Settings.RetainedRounds; len(ledger.Models) != expected {

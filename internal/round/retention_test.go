@@ -52,15 +52,8 @@ func (ledger *retentionLedger) publishRound(duration time.Duration, replacement 
 	if replacement != nil {
 		next.Model, next.Membership.Manifest = replacement.Model, *replacement.Manifest
 	}
-	ledger.carryModel(&next, replacement)
+	ledger.carryStudy(&next, 0, replacement)
 	ledger.openRound(&next)
-}
-
-func (ledger *retentionLedger) carryModel(next *Snapshot, replacement *governance.Change) {
-	view, _ := next.GetStudy(0)
-	ledger.advanceModel(view.StudyState)
-	ledger.applyModelChanges(view, &ledger.Study.Settings, replacement)
-	next.pruneArtifacts(view)
 }
 
 func (ledger *retentionLedger) publishRounds(roundCount int) {

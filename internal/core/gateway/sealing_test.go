@@ -180,17 +180,18 @@ func TestSealingRule(t *testing.T) {
 }
 
 func TestGatewayAmongManyHospitals(t *testing.T) {
-	const memberCount, workstationCount = 236, 16
+	const memberCount, workstationCount, maxCommitTime = 236, 16, 100 * time.Millisecond
 	for name, test := range map[string]struct {
 		times         []time.Duration
 		expectedSizes []int
-		maxDelay      time.Duration
+		// pause is the sealing rule's wait for the last workstation.
+		pause time.Duration
 	}{
-		"burst":      {listTimes(15, 0, 0), []int{15}, time.Second / 2},
-		"two pauses": {append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 3 * time.Second},
-		"slow burst": {listTimes(15, 0, time.Second), []int{15}, 6 * time.Second},
+		"burst":      {listTimes(15, 0, 0), []int{15}, 250 * time.Millisecond},
+		"two pauses": {append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 2250 * time.Millisecond},
+		"slow burst": {listTimes(15, 0, time.Second), []int{15}, 5500 * time.Millisecond},
 		"late burst with a pause": {
-			append(listTimes(14, 8*time.Second, 0), 11*time.Second), []int{15}, 6 * time.Second,
+			append(listTimes(14, 8*time.Second, 0), 11*time.Second), []int{15}, 5500 * time.Millisecond,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -201,8 +202,8 @@ func TestGatewayAmongManyHospitals(t *testing.T) {
 			cluster.Mask(cluster.Workstations[:workstationCount]...)
 			lastArrival := cluster.GetTime().Add(slices.Max(test.times))
 			runArrivals(cluster, test.times)
-			if delay := cluster.GetTime().Sub(lastArrival); delay > test.maxDelay {
-				t.Errorf("the last receipt came %v after the last update, expected at most %v", delay, test.maxDelay)
+			if delay := cluster.GetTime().Sub(lastArrival); delay > test.pause+maxCommitTime {
+				t.Errorf("the last receipt came %v after the last update, expected a pause of %v", delay, test.pause)
 			}
 			requireBatchSizes(t, cluster, test.expectedSizes...)
 		})
@@ -263,15 +264,20 @@ func TestSealingFollowsTheCertificatesAndNotTheEstimatedRate(t *testing.T) {
 	for name, test := range map[string]struct {
 		estimatedTime, actualTime time.Duration
 		expectedSizes             []int
+		maxWait                   time.Duration
 	}{
-		"low estimate":  {9 * time.Second, nodetest.Latency, []int{5, 5, 4}},
-		"high estimate": {time.Second, 12 * time.Second, []int{5, 9}},
+		"low estimate":  {9 * time.Second, nodetest.Latency, []int{5, 5, 4}, 5400 * time.Millisecond},
+		"high estimate": {time.Second, 12 * time.Second, []int{5, 9}, 24 * time.Second},
+		// The rule for long batches then applies, which delays the receipts, but not beyond the deadline.
+		"estimate beyond the grace period": {30 * time.Second, nodetest.Latency, []int{14}, 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startHospital(t)
 			cluster.Validators[0].LinkRates.Send = computeRate(test.estimatedTime)
 			delayAcknowledgements(cluster, test.actualTime)
-			runArrivals(cluster, listTimes(14, time.Second/2, time.Second))
+			if actual := runArrivals(cluster, listTimes(14, time.Second/2, time.Second)); actual > test.maxWait {
+				t.Errorf("a receipt took %v, expected at most %v", actual, test.maxWait)
+			}
 			requireBatchSizes(t, cluster, test.expectedSizes...)
 		})
 	}

@@ -66,7 +66,7 @@ func TestAnnouncedSumsThatAreWithheldAreReplacedBeforeTheTimeout(t *testing.T) {
 func TestStripeOfASilentValidatorHasAnotherSource(t *testing.T) {
 	const slow, silent = 1, 5
 	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
-		delayLedgerOf(slow, envelope)
+		delayLedgerOf(slow, ledgerLag, envelope)
 		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 		envelope.IsDropped = envelope.From >= silent && isVote || envelope.From == silent && isStripeMessage(envelope)
 	})

@@ -14,7 +14,7 @@ func TestValidatorThatExpandsNoStripeVotesForTheSameSeed(t *testing.T) {
 	cluster := startSubmitPhase(t, 4, 1)
 	cluster.Validators[slow].ExtraTimerWorkTime = 20 * time.Millisecond
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
-		delayLedgerOf(slow, envelope)
+		delayLedgerOf(slow, ledgerLag, envelope)
 		// The recovery messages arrive after their blocks, so they are executed before the slow job gives the seed.
 		if envelope.To == slow && len(envelope.ListPayloads(protocol.PayloadRecovery)) > 0 {
 			envelope.Delay *= 2

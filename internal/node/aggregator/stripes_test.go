@@ -33,17 +33,19 @@ func countMessages(cluster *nodetest.Cluster, kind wire.Kind, from, to int) int 
 	}))
 }
 
+const ledgerLag = 100 * time.Millisecond
+
 // delayLedgerOf lets the other validators expand and announce their stripes before validator recovers the secrets.
-func delayLedgerOf(validator int, envelope *nodetest.Envelope) {
+func delayLedgerOf(validator int, lag time.Duration, envelope *nodetest.Envelope) {
 	if envelope.To == validator && envelope.Message.Kind.IsLedger() {
-		envelope.Delay = 100 * time.Millisecond
+		envelope.Delay = lag
 	}
 }
 
 func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
 	const slow = 3
 	cluster, credited := closeStripedRound(t, func(_ *nodetest.Cluster, envelope *nodetest.Envelope) {
-		delayLedgerOf(slow, envelope)
+		delayLedgerOf(slow, ledgerLag, envelope)
 		// Without the votes of validators 5 and 6, the result needs that of the slow one.
 		envelope.IsDropped = envelope.From >= 5 && len(envelope.ListPayloads(protocol.PayloadResult)) > 0
 	})
@@ -55,21 +57,34 @@ func TestValidatorSkipsStripesThatEnoughPeersAnnounce(t *testing.T) {
 
 // closeWithWrongStripes requires an exact result with the vote of a slow validator, although the faulty validators 5
 // and 6 announce first and serve only zeros. If isAnnounced, they also announce the digest of the zeros.
-// Unless hasSums, the slow validator can compute no stripe, so it must find the right ones. With them it must compute
-// none either, so it lags until the honest peers have fetched the columns of the liars' quotas and announced those too.
-func closeWithWrongStripes(t *testing.T, isAnnounced, hasSums bool) {
+// The slow validator may expand its own quota until honest peers have taken over the liars' quotas, and nothing later.
+func closeWithWrongStripes(t *testing.T, isAnnounced bool) {
+	for name, slow := range map[string]slowValidator{
+		"without sums":                  {lag: ledgerLag},
+		"before the liars are replaced": {lag: ledgerLag, hasSums: true, maxStripeCount: 3},
+		"after the liars are replaced":  {lag: 2 * ledgerLag, hasSums: true},
+	} {
+		t.Run(name, func(t *testing.T) { slow.closeRound(t, isAnnounced) })
+	}
+}
+
+// slowValidator gets the ledger's messages after lag, and may expand maxStripeCount stripes.
+type slowValidator struct {
+	lag            time.Duration
+	hasSums        bool
+	maxStripeCount int
+}
+
+func (validator slowValidator) closeRound(t *testing.T, isAnnounced bool) {
 	const slow, firstFaultyIndex = 3, 5
 	// Each stripe has 3 rows of 1,218 columns, and the last one 1 element less, which is in the same block of the code.
 	wrongStripe := rice.Encode(make([]int32, 3*1218))
 	cluster, credited := closeStripedRound(t, func(cluster *nodetest.Cluster, envelope *nodetest.Envelope) {
-		delayLedgerOf(slow, envelope)
-		if hasSums {
-			envelope.Delay *= 2
-		}
+		delayLedgerOf(slow, validator.lag, envelope)
 		message := &envelope.Message
 		switch {
 		case message.Kind == wire.KindShardSum:
-			envelope.IsDropped = envelope.To == slow && !hasSums
+			envelope.IsDropped = envelope.To == slow && !validator.hasSums
 		case envelope.From < firstFaultyIndex:
 			if message.Kind == wire.KindStripeDigest {
 				envelope.Delay = 10 * nodetest.Latency
@@ -88,19 +103,17 @@ func closeWithWrongStripes(t *testing.T, isAnnounced, hasSums bool) {
 	if countMessages(cluster, wire.KindStripe, firstFaultyIndex, 0) == 0 {
 		t.Fatal("the wrong stripe was never delivered")
 	}
-	if expandedCount := countMessages(cluster, wire.KindStripeDigest, slow, 0); expandedCount != 0 {
-		t.Errorf("the slow validator expanded %d of 7 stripes, expected 0", expandedCount)
+	if count := countMessages(cluster, wire.KindStripeDigest, slow, 0); count > validator.maxStripeCount {
+		t.Errorf("the slow validator expanded %d of 7 stripes, expected at most %d", count, validator.maxStripeCount)
 	}
 }
 
 func TestStripeThatOnlyFaultyValidatorsAnnounceIsNotUsed(t *testing.T) {
-	closeWithWrongStripes(t, true, false)
-	closeWithWrongStripes(t, true, true)
+	closeWithWrongStripes(t, true)
 }
 
 func TestStripeThatDiffersFromItsAnnouncementIsFetchedAgain(t *testing.T) {
-	closeWithWrongStripes(t, false, false)
-	closeWithWrongStripes(t, false, true)
+	closeWithWrongStripes(t, false)
 }
 
 func isStripeMessage(envelope *nodetest.Envelope) bool {

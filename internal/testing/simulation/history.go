@@ -333,30 +333,32 @@ func (history *history) checkAbortRule(round *roundHistory) {
 	history.checkCohort(round)
 	history.checkNoise(round)
 	hospitals := map[string]bool{}
+	colluders := map[string]bool{}
 	var honestWeights []uint32
 	for workstation := range round.credits {
 		hospitals[workstation.home.name] = true
 		// More than f hospitals may have a faulty gateway, but the workstations of members keep their updates secret.
 		if workstation.home.hospital.isHonest() || workstation.home.isMember() {
 			honestWeights = append(honestWeights, round.getWeight(workstation))
+		} else {
+			colluders[workstation.home.name] = true
 		}
 	}
-	if study := round.study; study.id != 0 {
-		// Any of its participants may be faulty, so the limit concerns only their number.
-		if expected := study.CollusionLimit + membership.MinSurvivorCount; len(hospitals) < expected {
-			history.world.fail("shares of round %d of %s are released with credits in %d hospitals, expected %d",
-				round.opening.Round, study.Name, len(hospitals), expected)
-		}
-		return
+	study := round.study
+	expected := study.CollusionLimit + membership.MinSurvivorCount
+	if study.id == 0 {
+		expected = study.settings.GetMinNeighborHospitals(round.hospitalCount) + 1
+	}
+	if len(hospitals) < expected {
+		history.world.fail("shares of round %d are released with credits in %d hospitals, expected at least %d",
+			round.opening.Round, len(hospitals), expected)
+	}
+	if study.id != 0 && len(colluders) > study.CollusionLimit {
+		return // The study promises no privacy.
 	}
 	slices.Sort(honestWeights)
 	if count := len(honestWeights); count < 2 ||
 		round.opening.Budget == nil && honestWeights[count-1] > 32*honestWeights[count-2] {
 		history.world.fail("shares of round %d are released with honest weights %v", round.opening.Round, honestWeights)
-	}
-	if expected := history.world.schedule.Settings.GetMinNeighborHospitals(round.hospitalCount) +
-		1; len(hospitals) < expected {
-		history.world.fail("shares of round %d are released with credits in %d hospitals, expected at least %d",
-			round.opening.Round, len(hospitals), expected)
 	}
 }
