@@ -6,6 +6,7 @@ import (
 
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
@@ -19,6 +20,7 @@ import (
 // all validators, each of which then replaces a leader that leaves it out. So no f validators can censor it.
 type outbox struct {
 	config  *core.Config
+	peers   *peers.Table
 	view    *round.HospitalView
 	self    identity.GatewayIndex
 	entries []*outboxEntry
@@ -31,6 +33,7 @@ type outboxEntry struct {
 	group       *protocol.CheckInCertificate
 	batch       *protocol.BatchCertificate
 	announcedAt time.Time
+	backoff     transfer.Backoff
 	// mayRequest marks the validators that have not been sent a copy since the last announcement.
 	mayRequest map[identity.PublicKey]bool
 }
@@ -95,6 +98,11 @@ func (outbox *outbox) update() {
 			continue
 		}
 		entry.announcedAt = now
+		// The end of a partition restarts the backoff, and no payload is ordered before that.
+		isDue := entry.backoff.Advance(now, interval, outbox.peers.IsHeardByQuorum(outbox.view.Committee))
+		if !isDue {
+			continue
+		}
 		entry.mayRequest = map[identity.PublicKey]bool{}
 		for _, key := range outbox.view.Committee.Keys {
 			entry.mayRequest[key] = true

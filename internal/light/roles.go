@@ -93,7 +93,7 @@ func (roles *roles) openGateway() {
 		roles.timer.resumption.RecordRestart(light.Host.Now())
 	}
 	light.hasOpenedGateway = true
-	roles.outbox = &outbox{config: &light.Config, view: view, self: roles.self}
+	roles.outbox = &outbox{config: &light.Config, peers: light.peers, view: view, self: roles.self}
 	roles.gateway = gateway.New(gateway.Config{
 		Host:              light.Host,
 		Ledger:            roles.outbox,

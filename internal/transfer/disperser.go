@@ -65,6 +65,8 @@ type recipient struct {
 	// isProbed permits one more copy of part.
 	isProbed bool
 	probedAt time.Time
+	// backoff restarts with each answer.
+	backoff Backoff
 	// resendCount counts the copies of part after the first.
 	resendCount int
 	// hasFragments is set by SendFragment.
@@ -153,6 +155,7 @@ func (disperser *Disperser) IsProbed(index int) bool { return disperser.recipien
 func (disperser *Disperser) SendFragment(index int, fragment wire.Message) {
 	target := &disperser.recipients[index]
 	target.isProbed = false
+	target.backoff = Backoff{}
 	target.hasFragments = true
 	disperser.sendFirstCopy(index, fragment.WithTransfer(target.transfer))
 }
@@ -250,9 +253,13 @@ func (disperser *Disperser) Update() {
 
 func (disperser *Disperser) selectProbeTargets() []int {
 	var indexes, repeatIndexes []int
-	for index, target := range disperser.recipients {
+	interval := disperser.dispersal.TimeoutFactor.Scale(StallTimeout)
+	for index := range disperser.recipients {
+		target := &disperser.recipients[index]
+		isDue := !target.isAcknowledged && target.backoff.Advance(disperser.probedAt, interval,
+			!target.isHeld && !target.transfer.IsPending() && disperser.isConnected(index))
 		switch {
-		case target.isAcknowledged || target.isHeld || target.transfer.IsPending() || !disperser.isConnected(index):
+		case !isDue:
 		case target.resendCount < maxResendCount:
 			indexes = append(indexes, index)
 		default:
@@ -290,6 +297,7 @@ func (disperser *Disperser) HandleMissing(index int) {
 	if target.isProbed {
 		target.isProbed = false
 		target.resendCount++
+		target.backoff = Backoff{}
 		disperser.dispersal.Host.Send(disperser.dispersal.Committee.Keys[index], target.part)
 	}
 }
