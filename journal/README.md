@@ -84,6 +84,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 |---|---|
 | [NVFlare scripts and experiment trackers](nvflare-and-trackers.md) | |
 | [The agent with a large model](large-model-agent.md) | |
+| [Studies at validators and light gateways](studies-at-gateways.md) | |
 | [Studies on the workstation](workstation-studies.md) | |
 | [The workstation agent and its trainers](workstation-agent.md) | One message for both Flower APIs, by [library-assumptions.md](library-assumptions.md); tasks for a late trainer, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Failures of trainers, unedited apps and real files](trainer-failures-and-real-files.md) | |
