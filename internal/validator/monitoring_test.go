@@ -66,7 +66,8 @@ func TestMetricsDescribeRoundAndCoverAlertRulesAndManual(t *testing.T) {
 			t.Errorf("%s names no metric", path)
 		}
 		for _, name := range names {
-			if !strings.Contains(metrics, "\n# TYPE "+name+" ") {
+			// dashboard.TestStudyMetricsCoverAlertRulesAndManual has the studies that these series need.
+			if !strings.HasPrefix(name, "fedledger_study_") && !strings.Contains(metrics, "\n# TYPE "+name+" ") {
 				t.Errorf("%s names %s, which the validator does not export", path, name)
 			}
 		}

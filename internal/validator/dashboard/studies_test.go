@@ -2,6 +2,11 @@ package dashboard
 
 import (
 	"math"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -76,6 +81,29 @@ func TestMetricsFollowEachStudyAcrossTheOthersRounds(t *testing.T) {
 		`fedledger_study_model_metric{metric="dice",study="liver"} 0.75`,
 		`fedledger_study_info{participation="invited",state="waiting",study="sepsis"} 1`,
 		"fedledger_consecutive_unpublished_rounds 0", "fedledger_paused 0", "fedledger_privacy_remaining_rounds +Inf")
+}
+
+func TestStudyMetricsCoverAlertRulesAndManual(t *testing.T) {
+	pattern := regexp.MustCompile(`fedledger_study_[a-z_]+`)
+	_, metrics := newStudiesLedger(t).sendRequest(t, http.MethodGet, "", "/metrics")
+	exported := pattern.FindAllString(metrics, -1)
+	for _, path := range []string{rulesDirectory + "alerts.yml", "../../../docs/monitoring.md"} {
+		content, err := os.ReadFile(path)
+		names := pattern.FindAllString(string(content), -1)
+		if err != nil || len(names) == 0 {
+			t.Fatalf("%s names no metric of a study: %v", path, err)
+		}
+		for _, name := range names {
+			if !slices.Contains(exported, name) {
+				t.Errorf("%s names %s, which the validator does not export", path, name)
+			}
+		}
+		for _, name := range exported {
+			if strings.HasSuffix(path, ".md") && !slices.Contains(names, name) {
+				t.Errorf("%s lacks %s", path, name)
+			}
+		}
+	}
 }
 
 func TestBudgetThatLastsUntilTheLastRoundIsNotLow(t *testing.T) {
