@@ -3,10 +3,11 @@
 - **Found by** `ten-times` on f877d766, with each hospital's 400 workstations on a second machine.
 - **Symptom.** Round 1's uploads took 111 s. Six sampled workstation machines sent 15 to 17 GB each, for 7.6 GB of updates. In the ends of the logs, 543 uploads
   to the own gateway ended in silence, and 926 with an EOF, nearly all 30 s or more after the roster, which is the gateway's timeout for a stalled upload.
-- **Cause.** An own upload counts toward `maxOwnUploadCount` for only 1 s, so that slow links block nobody. On a shared link all 380 therefore run at once.
+- **Cause.** An own upload counted toward `maxOwnUploadCount` for only 1 s, so that slow links block nobody. On a shared link all 380 therefore ran at once.
   With large packets, their minimum congestion windows exceed the link's queue, and some connections back off for tens of seconds. Their heartbeats stop too.
-  The workstation cannot tell that from a dead gateway, and its upload to another hospital crosses the same link.
-- **Test.** `TestGatewayLimitsOwnUploadsThatShareASaturatedLink` is an expected failure.
+  And after three quarters of the phase, each unfinished upload started again at another hospital, over the same link.
+- **Tests.** `TestGatewayLimitsOwnUploadsThatShareASaturatedLink`, `TestCongestedLinkGetsNoFurtherUploadAndRestartsTheStalledOnes`,
+  `TestUploadLimitUsesSlowLinksAndSparesAFullOne` and `TestUploadStaysInTheQueueOfAnOwnGatewayWhileThatAdvances`.
 
 Plain TCP (BBR) reproduces it without the product: 380 transfers of 5 MiB with heartbeats every 0.5 s, through a router's `tbf` queue of 1 Gbit/s and 4 MB,
 in network namespaces on one machine with a load average of 220 to 500. The link needs 16 s. Each figure is one run.
@@ -22,10 +23,47 @@ in network namespaces on one machine with a load average of 220 to 500. The link
 | 1,500 | 380 | 19, 19, 18 | 0, 1, 0 |
 | 1,500 | 64 | 19 | 0 |
 
-**Still open.** A fixed limit of 64 would end the silences, but has two costs:
+A fixed limit of 64 is no fix: 400 workstations with 10 Mbit/s each would need 112 s instead of 16 s.
 
-- 400 workstations with 10 Mbit/s each would need 112 s instead of 16 s, by calculation. The limit must therefore double while that raises the total rate,
-  and return when it does not.
-- A workstation leaves a gateway that has not accepted its upload after three quarters of the phase (`Attempt.startDeadline`). A queue that advances must extend that time.
+## The fix
 
-Neither is built, because both need runs on a congested network.
+| Part | Rule |
+|---|---|
+| Limit | Twice the total rate over the *reference*, which is an upload's rate while at most 64 run. So it doubles on separate links, and stays at 128 on a shared one. An upload below an eighth of the reference takes no slot |
+| Congestion | Once an eighth of the uploads have stalled for 1 s, the minimum is 12 and the limit about 24 |
+| Backoff | On such a link, while colleagues are queued, the gateway closes the connection of an upload that has stalled for 4 s. The workstation repeats it |
+| Failover | A heartbeat states that the gateway has read any upload. Until the phase ends, that keeps an incomplete upload at an own gateway |
+
+The last rule gives a faulty own gateway little: it could already accept the upload late, and state a receipt time beyond the phase.
+
+## Runs
+
+Real processes in three namespaces: `fedledger-bench hospital --external-validator` with 400 workstations, a router with the same `tbf` queue, and four validators.
+The 383 updates of 10 MB need 30.7 s on the link, and the deadline is 25 s. All runs shared their 8 cores, at load averages of 25 to 160. A retry is a line of the workstations' log.
+
+| Step, at MTU 60,000 | `ingest_s` | Retries | Credits lost |
+|---|---|---|---|
+| 7310012c, four runs | 38.3, 38.8, 38.7, 35.4 | 369 to 446 | In one run |
+| A limit of 64 to 96, in which an upload that has stalled for 3 s takes no slot | 34.9 | 67 | 18 |
+| Stalled ones keep their slots and lower the minimum, and failover follows any progress | 32.5 | 1 | 1 |
+| The reference is raised at the congestion | 32.1 | 1 | 1 |
+| Closing the connections in backoff, three runs | 31.6, 31.9, 32.5 | 5 to 16 | None |
+| **With the final rule for growth, three runs** | **32.5, 32.1, 33.1** | 5 to 9 | None |
+
+| Other links | 7310012c | Now |
+|---|---|---|
+| MTU 9,000, one run before the rule for slow uploads | 40.5 s, 2,471 retries, credits lost | 31.8 s, no retry |
+| MTU 1,500, likewise | 44.5 s, 4,209 retries, over 100 credits lost | 33.2 s, no retry |
+| 2 Mbit/s for each connection and updates of 4 MB, which need 17 s | 24.3, 25.5, 25.6, 25.4 s, with about 180 second uploads | **28.2, 27.1, 28.1 s**, no retry |
+
+So separate slow links pay 2 to 3 s for the first samples. In the test's model, 400 slow links that need twice the shared one take 45 s instead of 34, because the last upload starts late.
+
+## Wrong guesses
+
+- **That 64 uploads are harmless.** That queue holds 66 packets, and only about 35 connections advanced. Replacing the stalled ones raised the count to 187.
+- **That a full link means that all finish.** With 16 to 24 uploads, one connection of the first wave still lost seven retransmissions in a row, and its credit.
+- **That an upload's rate shows competition.** The first rule grew only while the mean rate stayed within a sixth of its best. Real TCP is noisier, and the slow links took 41 s.
+- **That an MTU of 1,500 avoids the fault.** There the failover at three quarters of the phase did the damage.
+- Probing again at 80% of the peak rate instead of 50% did not help mixed links, and let noise start all 400 in the model.
+
+`ten-times` with its workstations behind 1 Gbit/s cannot take less than 61 s.

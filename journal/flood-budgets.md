@@ -124,3 +124,14 @@ of 8 cores (1 Gbit/s, 40 ms, MTU 60,000). No validator died and no healthy hospi
 | `handshake-floods`, which includes the fault `flood`, in the same | 3.1 | 5.5 | 1.8 | 1.60 GB |
 | `floods` | 3.1 | 4.7 | 1.5 | 1.56 GB |
 | `floods`, and the flooders' workstations take part | 3.0 | 8.9 | 3.0, above the target of 2 | 1.51 GB |
+
+## The price of a piece
+
+A request for a piece of a model or an aggregate cost the 2 ms of a lookup in the store, although it reads a file. A peer therefore got 7 pieces a second however small they were,
+and a [lagging validator](trial-of-downloads-and-storage.md) fetched packed aggregates at 1.5 MB/s from three peers. It now costs 0.1 ms and its bytes. A piece that is not stored in the requested form
+also costs its raw bytes, since packing takes 1 ns for each: otherwise a flooder could have 2 MiB packed for the price of a tiny answer.
+
+| Pieces of 256 KiB that pack to 72, from one peer in virtual time (`TestPieceIsPricedByItsBytes`) | Before | After |
+|---|---|---|
+| Stored packed, as aggregates are | 7 a second, 0.5 MB/s | About 90, 6.5 MB/s |
+| Packed for the request | 7 a second | About 36 |

@@ -93,4 +93,4 @@ In three runs, all but 0.4 s of the check-in (6.5, 4.2 and 8.6 s) was the wait f
 
 ### Uploads of `ten-times`
 
-See [Uploads congest the hospital's local network](bug-uploads-congest-the-local-network.md), which is open.
+See [Uploads congest the hospital's local network](bug-uploads-congest-the-local-network.md). The late validators had [another cause](late-validators.md) too.

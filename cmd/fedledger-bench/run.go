@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/config"
+	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/testing/bench/runner"
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
@@ -55,6 +56,7 @@ func addSiteFlags(command *cobra.Command, options *runner.Options, run func(argu
 func newRunCommand() *cobra.Command {
 	var options runner.RunOptions
 	logLevel := config.GetDefault().LogLevel
+	var timeoutFactor uint8
 	command := &cobra.Command{
 		Use: "run SCENARIO", Short: "Run a scenario on this machine and check it", Args: cobra.ExactArgs(1),
 	}
@@ -63,8 +65,11 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Summary, options.Configure = command.OutOrStdout(),
-			func(configuration *config.Config) { configuration.LogLevel = logLevel }
+		options.Summary = command.OutOrStdout()
+		options.Configure = func(configuration *config.Config) {
+			configuration.LogLevel = logLevel
+			configuration.TimeoutFactor = host.TimeoutFactor(timeoutFactor)
+		}
 		return runner.Run(command.Context(), input, options)
 	})
 	flags := command.Flags()
@@ -73,6 +78,7 @@ func newRunCommand() *cobra.Command {
 		"work-directory", "", "where to create the directory for keys and data (default: the temporary directory)")
 	flags.IntVar(&options.ProcessCount, "processes", 0,
 		"number of processes for the workstations (default: from the limit on open files)")
+	flags.Uint8Var(&timeoutFactor, "timeout-factor", 1, "the timeout_factor of all validators and gateways")
 	flags.BoolVar(&options.KeepsWorkDirectory, "keep", false, "keep the keys and data afterwards")
 	flags.BoolVar(&options.EnablesPprof, "pprof", false, "give each validator a pprof address and log it")
 	flags.TextVar(&logLevel, "log-level", logLevel, "log level of the validators")
