@@ -43,7 +43,7 @@ The 383 updates of 10 MB need 30.7 s on the link, and the deadline is 25 s. All 
 
 | Step, at MTU 60,000 | `ingest_s` | Retries | Credits lost |
 |---|---|---|---|
-| 7310012c, four runs | 38.3, 38.8, 38.7, 35.4 | 369 to 446 | In one run |
+| 7310012c, three runs | 38.8, 38.7, 35.4 | 369 to 446 | In one run |
 | A limit of 64 to 96, in which an upload that has stalled for 3 s takes no slot | 34.9 | 67 | 18 |
 | Stalled ones keep their slots and lower the minimum, and failover follows any progress | 32.5 | 1 | 1 |
 | The reference is raised at the congestion | 32.1 | 1 | 1 |
@@ -61,7 +61,7 @@ So separate slow links pay 2 to 3 s for the first samples. In the test's model, 
 ## Wrong guesses
 
 - **That 64 uploads are harmless.** That queue holds 66 packets, and only about 35 connections advanced. Replacing the stalled ones raised the count to 187.
-- **That a full link means that all finish.** With 16 to 24 uploads, one connection of the first wave still lost seven retransmissions in a row, and its credit.
+- **That a full link means that all finish.** With 16 to 24 uploads, one connection of the first wave still stalled for 30 s, and lost its credit.
 - **That an upload's rate shows competition.** The first rule grew only while the mean rate stayed within a sixth of its best. Real TCP is noisier, and the slow links took 41 s.
 - **That an MTU of 1,500 avoids the fault.** There the failover at three quarters of the phase did the damage.
 - Probing again at 80% of the peak rate instead of 50% did not help mixed links, and let noise start all 400 in the model.

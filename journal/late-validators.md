@@ -26,7 +26,7 @@ It runs in the urgent class, which gave the payload lane one event in 99. The mi
 
 | Build, one run each at load averages of 60 to 580 | The slowest validator's end of the round, after the median's |
 |---|---|
-| Before | 215 s |
+| Before | Over 200 s |
 | The first change alone | 0.2 s. Its hospital's receipts were 7.5 s late |
 | Both | 4.5 s. Its receipts were 9.1 s late |
 
