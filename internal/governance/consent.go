@@ -26,7 +26,8 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 		return fmt.Errorf("the consent has sequence %d, expected more than %d", consent.Sequence, previous.Sequence)
 	case consent.HasLeft:
 		return nil
-	case view.IsEnded:
+	// A new key or new terms void a consent, and only another one restores the access to an ended study's models.
+	case view.IsEnded && (previous.Terms == wire.Digest{} || previous.HasLeft):
 		return fmt.Errorf("study %q has ended", view.GetName())
 	case consent.Terms != view.TermsDigest:
 		return fmt.Errorf("the terms of study %q have digest %v, expected %v; read them again",

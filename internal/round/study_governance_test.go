@@ -227,13 +227,43 @@ func TestReturnToEarlierTermsRevivesNoConsent(t *testing.T) {
 	requireEqual(t, "HasJoined", ledger.getStudy(1).Membership.HasJoined("h1"), false)
 }
 
-func TestReplacedKeyOfAHospitalVoidsItsConsent(t *testing.T) {
-	ledger := newLungLedger(t, newExactSettings())
+func (ledger *studyLedger) replaceKey(index int) {
 	key := deriveKey("another key")
-	hospital := ledger.Membership.Hospitals[1]
+	hospital := ledger.Membership.Hospitals[index]
 	hospital.Key = key.GetPublicKey()
 	signature := key.Sign(membership.ComputeRequestDigest(membership.RequestVersion, hospital, nil))
 	ledger.applyChange(governance.NewValidatorChange(governance.ReplaceKey, hospital, signature))
+	ledger.keys[hospital.Name] = key
+}
+
+func TestHospitalWithAVoidedConsentRegainsTheModelsOfAnEndedStudy(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 2, 2)
+	change := newStudyChange("lung", []int{0, 1, 2, 3}, newExactSettings())
+	ledger.applyChange(change)
+	ledger.joinStudy(1, 0, 1, 2)
+	change.Plan.RoundLimit = 9
+	ledger.applyChange(governance.Change{Kind: governance.SetTerms, Study: 1, Plan: change.Plan})
+	ledger.joinStudy(1, 1)
+	ledger.leaveStudy(1, 2)
+	ledger.applyChange(governance.Change{Kind: governance.EndStudy, Study: 1})
+	ledger.replaceKey(1)
+
+	// The consent of h0 is to earlier terms, and that of h1 by an earlier key. h2 has left, and h3 has never joined.
+	ledger.joinStudy(1, 0, 1)
+	for _, hospital := range []int{2, 3} {
+		ledger.requireOutcome(hospital, ledger.signConsent(hospital, ledger.newConsent(hospital, 1)), "has ended")
+	}
+	ledger.endForChange()
+	for hospital, expected := range []bool{true, true, false, false} {
+		name := formatHospital(hospital)
+		requireEqual(t, "HasJoined of "+name, ledger.getStudy(1).Membership.HasJoined(name), expected)
+	}
+	requireEqual(t, "IsEnded", ledger.getStudy(1).Membership.IsEnded, true)
+}
+
+func TestReplacedKeyOfAHospitalVoidsItsConsent(t *testing.T) {
+	ledger := newLungLedger(t, newExactSettings())
+	ledger.replaceKey(1)
 	requireEqual(t, "HasJoined", ledger.getStudy(1).Membership.HasJoined("h1"), false)
 	requireEqual(t, "the task's number", ledger.getStudy(1).Task.Number, 0)
 	// An epoch's proof is that of the last entry before the round_open entry.
