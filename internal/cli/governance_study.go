@@ -23,17 +23,17 @@ import (
 
 // planFlags holds the options that state a study's terms.
 type planFlags struct {
-	flags                        *pflag.FlagSet
-	hospitals, lead, trainerPath string
-	collusionLimit, queryLimit   int
-	roundLimit                   uint64
-	delegations                  []string
+	flags                      *pflag.FlagSet
+	lead, trainerPath          string
+	collusionLimit, queryLimit int
+	roundLimit                 uint64
+	hospitals, delegations     []string
 }
 
 // addPlanFlags adds those that a query has too.
 func addPlanFlags(command *cobra.Command) *planFlags {
 	options := &planFlags{flags: command.Flags()}
-	options.flags.StringVar(&options.hospitals, "hospitals", "", "the `NAMES` that may join, separated by commas")
+	options.flags.StringArrayVar(&options.hospitals, "hospitals", nil, "the `NAMES` that may join, separated by commas")
 	options.flags.StringVar(&options.lead, "lead", "", "the `HOSPITAL` that steers the study without a vote")
 	options.flags.IntVar(&options.collusionLimit, "collusion-limit", 0,
 		"the number of participants that are assumed to collude; a round needs 2 more")
@@ -52,7 +52,7 @@ func (options *planFlags) addTrainingFlags() {
 func (options *planFlags) updatePlan(plan *membership.Plan) (archive []byte, err error) {
 	isGiven := options.flags.Changed
 	if isGiven("hospitals") {
-		plan.Participants = membership.ParseCohort(options.hospitals)
+		plan.Participants = parseNameLists(options.hospitals)
 	}
 	if isGiven("lead") {
 		plan.Lead = options.lead
@@ -79,6 +79,9 @@ func (options *planFlags) updatePlan(plan *membership.Plan) (archive []byte, err
 	return archive, plan.Validate()
 }
 
+// parseNameLists returns the sorted names of all occurrences of a flag.
+func parseNameLists(lists []string) []string { return membership.ParseCohort(strings.Join(lists, ",")) }
+
 // parseDelegations skips empty assignments, so that new terms can delegate nothing.
 func parseDelegations(assignments []string) (delegations []membership.Delegation, err error) {
 	ranges, err := parseAssignments(slices.DeleteFunc(assignments, func(text string) bool { return text == "" }))
@@ -89,6 +92,10 @@ func parseDelegations(assignments []string) (delegations []membership.Delegation
 			delegation.Max = high
 		} else {
 			delegation.Choices = membership.ParseCohort(ranges[key])
+		}
+		if len(delegation.Choices) == 1 || strings.Contains(ranges[key], "=") {
+			return nil, fmt.Errorf("%s is %q, expected MIN:MAX or at least two choices, and one option for each key",
+				key, ranges[key])
 		}
 		delegations = append(delegations, delegation)
 	}

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"reflect"
+	"slices"
 	"testing"
+
+	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/membership"
 )
@@ -16,6 +19,27 @@ func TestDelegationsAreRangesOrChoices(t *testing.T) {
 	}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the delegations are %+v with error %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestMistypedRangeIsNotReadAsChoices(t *testing.T) {
+	for _, text := range []string{"rate=1e-5..1e-2", "rate=0.001-0.01", "rate=1e-5:1e-2,epochs=1:5"} {
+		if actual, err := parseDelegations([]string{text}); err == nil {
+			t.Errorf("%q gives the delegations %+v, expected an error", text, actual)
+		}
+	}
+}
+
+func TestRepeatedHospitalFlagsAccumulate(t *testing.T) {
+	command := &cobra.Command{}
+	options := addPlanFlags(command)
+	if err := command.ParseFlags([]string{"--hospitals=a,b,c", "--hospitals=d,e,f"}); err != nil {
+		t.Fatal(err)
+	}
+	plan := membership.Plan{Name: "lung", CollusionLimit: 1}
+	_, err := options.updatePlan(&plan)
+	if expected := []string{"a", "b", "c", "d", "e", "f"}; err != nil || !slices.Equal(plan.Participants, expected) {
+		t.Errorf("the participants are %q with error %v, expected %q", plan.Participants, err, expected)
 	}
 }
 

@@ -70,7 +70,7 @@ func (flag effectFlag) reportEffect(
 
 func newStudyJoinCommand() *cobra.Command {
 	command := &cobra.Command{Use: "join NAME", Short: "Sign a study's terms and privacy policy for this hospital"}
-	names := command.Flags().String("workstations", "",
+	names := command.Flags().StringArray("workstations", nil,
 		"the `NAMES` that take part, separated by commas (default: those named before, or else all, later ones too)")
 	digest := command.Flags().String("digest", "",
 		"the digest that 'study show NAME' printed (required once the terms have changed)")
@@ -79,7 +79,7 @@ func newStudyJoinCommand() *cobra.Command {
 		ctx context.Context, client *operator.Client, overview *governance.Overview, _ []string,
 	) (*report, error) {
 		study := overview.Study
-		consent := membership.Consent{Workstations: membership.ParseCohort(*names)}
+		consent := membership.Consent{Workstations: parseNameLists(*names)}
 		// An operator may have read earlier terms, so only the first ones are safe to sign without their digest.
 		needsDigest := study.Terms.Version > 1 && study.Consent.Terms != study.TermsDigest
 		switch {

@@ -54,9 +54,20 @@ type studyDescription struct {
 
 func newStudyShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show NAME", Short: "Print a study's terms, hospitals, settings and progress"}
+	trainerPath := command.Flags().String("save-trainer", "",
+		"write the trainer's archive to this file, once this hospital has joined")
 	return configureStudyCommand(command, func(
-		_ context.Context, client *operator.Client, overview *governance.Overview, _ []string,
+		ctx context.Context, client *operator.Client, overview *governance.Overview, _ []string,
 	) (*report, error) {
+		if *trainerPath != "" {
+			archive, err := fetchTrainer(ctx, client, &overview.Study.Terms.Plan)
+			if err == nil {
+				err = writeOutputFile(command, *trainerPath, archive)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("--save-trainer: %w", err)
+			}
+		}
 		summary := overview.Studies[slices.IndexFunc(overview.Studies, func(study governance.StudySummary) bool {
 			return study.ID == client.GetStudyID()
 		})]
@@ -78,6 +89,22 @@ func newStudyShowCommand() *cobra.Command {
 			writeValues(table, "configuration", overview.Configuration)
 		}}, nil
 	})
+}
+
+// fetchTrainer returns the archive that has the digest in plan.
+func fetchTrainer(ctx context.Context, client *operator.Client, plan *membership.Plan) ([]byte, error) {
+	if plan.TrainerSizeBytes == 0 {
+		return nil, fmt.Errorf("the terms of study %q have no trainer", plan.Name)
+	}
+	reader, err := client.NewReader()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if _, err := reader.SelectStudy(ctx, plan.Name); err != nil {
+		return nil, err
+	}
+	return reader.GetArtifact(ctx, plan.Trainer)
 }
 
 // writeTerms writes all that a hospital signs by joining the study of overview, and what that discloses.

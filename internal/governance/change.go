@@ -189,8 +189,11 @@ func (change *Change) describeKind() (text string, stated Change) {
 	case SetConfiguration:
 		return describeConfiguration(change.Settings), Change{Kind: change.Kind, Settings: change.Settings}
 	case RollBack:
-		text = fmt.Sprintf("roll back to model %v of round %d (manifest %v), and %s",
-			change.Model, change.Round, change.ManifestDigest, change.describeSettings())
+		text = fmt.Sprintf("roll back to model %v of round %d (manifest %v)",
+			change.Model, change.Round, change.ManifestDigest)
+		if len(change.Settings) > 0 {
+			text += ", and " + change.describeSettings()
+		}
 		return text, Change{
 			Kind: change.Kind, Round: change.Round, Model: change.Model, ManifestDigest: change.ManifestDigest,
 			Settings: change.Settings,

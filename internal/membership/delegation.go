@@ -40,8 +40,8 @@ func validateDelegations(delegations []Delegation) error {
 			values = []string{delegation.Min}
 		}
 		if !delegation.allowsValue(values[0]) || len(delegation.Choices) > 0 && delegation.Min+delegation.Max != "" {
-			return fmt.Errorf("the delegation of %q has the range %q to %q, expected either two ascending numbers or "+
-				"choices", delegation.Key, delegation.Min, delegation.Max)
+			return fmt.Errorf("the delegation of %q has the range %q to %q, expected either two ascending numbers, "+
+				"each with a leading digit, or choices", delegation.Key, delegation.Min, delegation.Max)
 		}
 		for _, value := range values {
 			if err := (Configuration{delegation.Key: value}).Validate(); err != nil {
@@ -61,9 +61,15 @@ func (plan *Plan) CheckDelegated(changes map[string]string) error {
 			return fmt.Errorf("the terms of study %q do not delegate the key %q, so only a quorum can set it",
 				plan.Name, key)
 		}
-		if !plan.Delegations[index].allowsValue(changes[key]) {
-			return fmt.Errorf("%s is %q, but the terms delegate only %v", key, changes[key], plan.Delegations[index])
+		delegation := plan.Delegations[index]
+		if delegation.allowsValue(changes[key]) {
+			continue
 		}
+		err := fmt.Errorf("%s is %q, but the terms delegate only %v", key, changes[key], delegation)
+		if len(delegation.Choices) == 0 && !numberPattern.MatchString(changes[key]) {
+			err = fmt.Errorf("%w, as a number with a leading digit, such as 0.001 or 1e-3", err)
+		}
+		return err
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ lung=(study lung --model lung.safetensors --hospitals north,south,east --lead no
   --trainer app.tar --configuration learning_rate=1e-3 --delegate learning_rate=1e-5:1e-2)
 expect_failure 'no setting privacy' fedledger governance propose "${lung[@]}" --directory north
 lung+=(--set privacy=exact --set norm_limit=4 --set training_time=300ms)
-expect_failure 'participant "nort"' fedledger governance propose "${lung[@]}" --hospitals nort,north,east --directory north
+expect_failure 'participant "nort"' fedledger governance propose "${lung[@]}" --hospitals nort --directory north
 expect_failure '--trainer' fedledger governance propose "${lung[@]}" --trainer lung.safetensors --directory north
 id=$(get_field id fedledger governance propose "${lung[@]}" --reason 'Nodules, as agreed' --directory north)
 expect_output 'rejected by +west' fedledger governance reject "$id" --reason 'No capacity' --directory west
@@ -47,20 +47,28 @@ expect_failure 'has not joined' fedledger study pause lung --directory north
 fedledger study join lung --directory north --workstations north-ct 2> disclosures.txt
 grep 'all 4 hospitals with a validator see' disclosures.txt
 grep 'the cohort of study "liver" overlaps' disclosures.txt
+expect_failure '"south-cx"' fedledger study join lung --workstations south-cx --workstations south-ct --directory south
 for name in south east; do fedledger study join lung --directory $name; done
 for name in south east west; do fedledger study join liver --directory $name; done
 wait_until has_rounds lung 2
 
+# A hospital can review the trainer after the vote.
+fedledger study show lung --save-trainer joined.tar --directory east
+cmp app.tar joined.tar
+expect_failure 'has not joined' fedledger study show lung --save-trainer joined.tar --directory west
+expect_failure 'no trainer' fedledger study show liver --save-trainer joined.tar --directory west
+
 # The lead pauses, configures and rolls back without a vote.
 expect_failure 'the lead of study "lung" is "north"' fedledger study configure lung learning_rate=3e-4 --directory south
 expect_failure 'delegate only' fedledger study configure lung learning_rate=1 --directory north
+expect_failure 'leading digit' fedledger study configure lung learning_rate=.001 --directory north
 fedledger study pause lung --directory north --wait
 expect_output 'replaces learning_rate="1e-3"' fedledger study configure lung learning_rate=3e-4 --directory north
 fedledger model list --study lung --directory north | grep trained > models.txt
 read -r first_round _ first_model _ < models.txt
 fedledger model export first.safetensors --study lung --round "$first_round" --key-directory east-ct
 expect_output "$first_model" fedledger model inspect first.safetensors
-fedledger study rollback lung "$first_round" --directory north --wait
+expect_output 'manifest [0-9a-f]+\)$' fedledger study rollback lung "$first_round" --directory north --wait
 wait_until eval '[ "$(get_model lung)" = "$first_model" ]'
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory west-ct
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory north-mri
