@@ -66,3 +66,8 @@ What follows from it:
 - **`full-size` is its tail.** The median hospital's round takes 4.8 s, and the same three or four machines, which lose half of their cores, end each phase. The close may not leave
   out a hospital that is still sending, so their work can only shrink. Unmasking is the largest busy phase.
 - **`six-hundred` is busy in the unmasking and in the simulated workstations, and loses 35 s to validators that lag.** Those had idle cores and links, so something serial binds them.
+
+## The second table
+
+Question: with the [lagging validators](late-validators.md) and the [congested uploads](bug-uploads-congest-the-local-network.md) fixed, and with studies in the code, what binds `six-hundred` and `ten-times`?
+The first fault showed only where some machines are slower than others, and the second scenario needs 480 GB of updates.
