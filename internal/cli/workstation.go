@@ -111,7 +111,13 @@ func newWorkstationRunCommand() *cobra.Command {
 	}
 	addWorkstationDirectoryFlag(command, &options.Directory)
 	flags := command.Flags()
-	flags.StringVar(&options.Study, "study", "", "serve only this study or query")
+	flags.Func("study", "serve only the study or query `NAME`", func(name string) error {
+		if options.Study != "" {
+			return errors.New("expected one study; to serve several, give config.toml a table [studies.NAME] for each")
+		}
+		options.Study = name
+		return nil
+	})
 	flags.StringVar(&options.DataVersion, "data-version", "", "a public label of the data, which contributions sign")
 	flags.StringVar(&options.AllowedTrainer, "allowed-trainer", "",
 		"run COMMAND inside the study's delivered trainer archive, which must have this SHA-256 digest")

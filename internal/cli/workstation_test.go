@@ -43,6 +43,7 @@ func TestWorkstationCommandsNameInvalidInput(t *testing.T) {
 		{"", "init --name a --max-sample-count 5 --sample-count 6", "--max-sample-count is 5, expected 6"},
 		{"", "init --name a --max-sample-count 5 --validator-address host", `validator_address is "host"`},
 		{"", "run train.py", "must follow --"},
+		{"", "run --study lung --study liver", "a table [studies.NAME]"},
 		{"version = 1", "run", "read genesis_path"},
 		{"", "run", "sets no key"},
 		{"samples = 5", "run", `config.toml:1: unknown key "samples"`},

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Protocol
 
 _RUN_TAG = "fedledger.run"
+_RETRY_VARIABLE = "MLFLOW_HTTP_REQUEST_MAX_RETRIES"
 
 
 class Destination(Protocol):
@@ -28,11 +29,20 @@ class MlflowRun:
     def __init__(self, tracking_uri: str, run_name: str) -> None:
         # MLflow otherwise reports its use to its makers, from inside a hospital's network.
         os.environ.setdefault("MLFLOW_DISABLE_TELEMETRY", "true")
-        from mlflow import MlflowClient
+        from mlflow import MlflowClient, MlflowException
 
-        self._client = MlflowClient(tracking_uri)
         experiment_name = os.environ.get("MLFLOW_EXPERIMENT_NAME", "fedledger")
-        experiment = self._client.get_experiment_by_name(experiment_name)
+        # MLflow retries silently for minutes, which suits an outage of the server but not a mistyped tracking_uri.
+        has_retry_count = _RETRY_VARIABLE in os.environ
+        os.environ.setdefault(_RETRY_VARIABLE, "0")
+        try:
+            self._client = MlflowClient(tracking_uri)
+            experiment = self._client.get_experiment_by_name(experiment_name)
+        except MlflowException as error:
+            raise ConnectionError(f"--mlflow {tracking_uri}: {error}") from error
+        finally:
+            if not has_retry_count:
+                del os.environ[_RETRY_VARIABLE]
         experiment_id = experiment.experiment_id if experiment else self._client.create_experiment(experiment_name)
         runs = self._client.search_runs([experiment_id], f"tags.`{_RUN_TAG}` = '{run_name}'")
         run = runs[0] if runs else self._client.create_run(experiment_id, tags={_RUN_TAG: run_name}, run_name=run_name)

@@ -1,6 +1,8 @@
 """Follows a running consortium into MLflow and TensorBoard, and reads the values back with their own libraries."""
 
 import json
+import os
+import socket
 import subprocess
 import sys
 import time
@@ -102,6 +104,18 @@ def test_failure_of_the_first_read_creates_no_run():
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "absent" in result.stderr and "Traceback" not in result.stderr
     assert not Path("events").exists()
+
+
+def test_unreachable_mlflow_server_is_reported_without_retries(monkeypatch):
+    sleep_times = []
+    monkeypatch.setattr(time, "sleep", sleep_times.append)
+    with socket.socket() as unconnected_socket:
+        unconnected_socket.bind(("127.0.0.1", 0))
+        uri = f"http://127.0.0.1:{unconnected_socket.getsockname()[1]}"
+        with pytest.raises(ConnectionError, match=f"--mlflow {uri}: "):
+            MlflowRun(uri, "run")
+    assert not sleep_times
+    assert "MLFLOW_HTTP_REQUEST_MAX_RETRIES" not in os.environ
 
 
 def test_study_of_an_nvflare_script_has_its_own_run():
