@@ -24,13 +24,15 @@ func newQueryCommand() *cobra.Command {
 // queryResult is the JSON output of "query result" and "audit query".
 type queryResult struct {
 	Name string `json:"query"`
+	// WorkstationCount counts the contributions. Under differential privacy, a joined workstation may be missing.
+	WorkstationCount uint64 `json:"workstation_count"`
 	// Digest is that of the file of totals, which the log names as the query's model.
 	Digest wire.Digest `json:"result_digest"`
 	*answer.Answer
 }
 
-// answerFormatter turns a query's verified totals into a report.
-type answerFormatter func(name string, definition *query.Definition, file []byte) (*report, error)
+// answerFormatter completes result from a query's verified totals.
+type answerFormatter func(result queryResult, definition *query.Definition, file []byte) (*report, error)
 
 // addAnswerFlags follows the addition of --json to command.
 func addAnswerFlags(command *cobra.Command) answerFormatter {
@@ -38,20 +40,23 @@ func addAnswerFlags(command *cobra.Command) answerFormatter {
 	isCSV := flags.Bool("csv", false, "print CSV, with one line for each value")
 	isUnsuppressed := flags.Bool("unsuppressed", false, "keep the small cells and exact values in CSV and JSON")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
-	return func(name string, definition *query.Definition, file []byte) (*report, error) {
+	return func(result queryResult, definition *query.Definition, file []byte) (*report, error) {
 		isJSON, _ := flags.GetBool("json") // The flag exists.
 		computed, err := answer.Compute(definition, file, (isJSON || *isCSV) && !*isUnsuppressed)
 		if err != nil {
 			return nil, outputError{err}
 		}
+		result.Digest = wire.HashBytes(file)
+		result.Answer = computed
+		heading := fmt.Sprintf("query %s over %d workstations, verified result %v\n%s",
+			result.Name, result.WorkstationCount, result.Digest, computed.Note)
 		if *isCSV {
-			command.PrintErrln(computed.Note)
+			command.PrintErrln(heading)
 			_, err := command.OutOrStdout().Write(computed.FormatCSV())
 			return nil, err
 		}
-		result := queryResult{name, wire.HashBytes(file), computed}
 		return &report{result, func(table io.Writer) {
-			fmt.Fprintf(table, "query %s, verified result %v\n%s\n", name, result.Digest, computed.Note)
+			fmt.Fprintln(table, heading)
 			computed.WriteText(table)
 		}}, nil
 	}
@@ -69,7 +74,12 @@ func newQueryResultCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return formatAnswer(arguments[0], definition, file)
+		round, err := source.GetResult(ctx, source.opening.PreviousRound)
+		if err != nil {
+			return nil, err
+		}
+		return formatAnswer(queryResult{Name: arguments[0], WorkstationCount: uint64(round.ContributionCount)},
+			definition, file)
 	})
 	command.Flag("study").Hidden = true
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
@@ -149,7 +159,11 @@ func newAuditQueryCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return formatAnswer(step.Study, definition, file)
+		result := queryResult{Name: step.Study}
+		for _, contributor := range step.Contributors {
+			result.WorkstationCount += contributor.ContributionCount
+		}
+		return formatAnswer(result, definition, file)
 	})
 	formatAnswer = addAnswerFlags(command)
 	return command

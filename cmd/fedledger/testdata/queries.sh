@@ -44,11 +44,13 @@ send_sums noisy north south east
 deviation=$(get_field noise_deviation fedledger query result noisy --directory north --wait)
 # 22 tensors share the budget, and the noise of 3 hospitals covers 0.85 · 2 of them: 4.045 · √22 · √(3 / 1.7).
 [[ $deviation == 25.* ]]
+expect_output 'query noisy over 3 workstations' fedledger query result noisy --directory east
 expect_failure not_joined fedledger query result noisy --directory west
 
 # An auditor gets the same answer from the exported totals and the log, and none from other totals.
 fedledger model export totals.safetensors --study cohort --directory north
 fedledger audit sync log --genesis genesis.json --key-directory auditor
 fedledger audit query totals.safetensors log --genesis genesis.json --csv --unsuppressed | cmp - "$inputs/expected"
+expect_output 'query cohort over 4 workstations' fedledger audit query totals.safetensors log --genesis genesis.json
 expect_failure 'the log has no such model' fedledger audit query "$inputs/north" log --genesis genesis.json
 expect_failure 'expected the result of a query' fedledger audit query model.safetensors log --genesis genesis.json

@@ -22,6 +22,14 @@ var modelBugs = []bug{{
 	original: "+ noise +", replacement: "+ 0*noise +",
 	detectors: []string{"model.TestSumsOfDigitsShowOnlyTheirTotal"},
 }, {
+	name: "the digits of a query's sums have plain carries", file: "model/summed.go",
+	original: "noise[position], summedDigitBits)", replacement: "0, summedDigitBits)",
+	detectors: []string{"model.TestSummedDigitsHideHowTheTotalIsDivided"},
+}, {
+	name: "each tensor of a query spends the whole privacy budget", file: "model/summed.go",
+	original: "math.Sqrt(float64(len(manifest.listSumTensors())))", replacement: "math.Sqrt(1)",
+	detectors: []string{"model.TestNoisySumsHaveTheStatedSensitivityAndDeviation"},
+}, {
 	name: "two mask layers keep a scale that no batch can carry", file: "round/budgets.go",
 	original: "wholeLimit = min(wholeLimit, limit)", replacement: "wholeLimit = limit",
 	detectors: []string{"round.TestHeaviestBatchOfEachHospitalFitsTheNormProof"},
