@@ -1,6 +1,6 @@
 # Review of the tests that changed with studies
 
-A model that had not written them read every changed line of the existing tests and of the simulator's checks from 7310012c to e2e34839, and
+A model that had not written them read every changed line of the existing tests and of the simulator's checks from 7310012c to 31df5fc4, and
 eight older changes. Of the scenario runner and `promisecheck` it read the result, credit and log checks. A verdict without a change is from reading alone.
 
 ## Since 7310012c
@@ -13,6 +13,9 @@ eight older changes. Of the scenario runner and `promisecheck` it read the resul
 | The simulator's store size and progress timeout have further terms | As strict: the terms belong to studies and policy votes | |
 | `TestGatewayLimitsOwnUploadsThatShareASaturatedLink` | Stricter: it was an expected failure | |
 | `promisecheck` identifies a commit by its digest | Stricter: a second block at one height counts | |
+| The simulator lets a query with noise end without a release | As strict: only after a roster, and then it forbids any further round | |
+| A query's golden manifest and the Python tests of its sums have a salt tensor | As strict: the sums are unchanged | |
+| The validator's test of metric names skips those of studies | As strict: a test of the dashboard compares those in both directions | |
 | Mutations follow moved code | The same bugs | |
 | All others | New signatures, or added cases | |
 

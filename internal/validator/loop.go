@@ -25,7 +25,8 @@ const (
 	// maxUrgentRunLength keeps a peer that floods the consensus lane from starving the other classes.
 	maxUrgentRunLength = 32
 	// After urgent events have kept others waiting for maxUrgentRunTime, those get a turn of half that time. Otherwise
-	// a saturated loop would never reach the payloads whose absence causes the urgent work (journal/late-validators.md).
+	// a saturated loop would never reach the payloads whose absence causes the urgent work
+	// (journal/late-validators.md).
 	maxUrgentRunTime = 10 * time.Millisecond
 )
 

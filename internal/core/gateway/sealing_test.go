@@ -187,8 +187,10 @@ func TestGatewayAmongManyHospitals(t *testing.T) {
 		// pause is the sealing rule's wait for the last workstation.
 		pause time.Duration
 	}{
-		"burst":      {listTimes(15, 0, 0), []int{15}, 250 * time.Millisecond},
-		"two pauses": {append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 2250 * time.Millisecond},
+		"burst": {listTimes(15, 0, 0), []int{15}, 250 * time.Millisecond},
+		"two pauses": {
+			append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 2250 * time.Millisecond,
+		},
 		"slow burst": {listTimes(15, 0, time.Second), []int{15}, 5500 * time.Millisecond},
 		"late burst with a pause": {
 			append(listTimes(14, 8*time.Second, 0), 11*time.Second), []int{15}, 5500 * time.Millisecond,
