@@ -58,12 +58,37 @@ def _read_csv(path: Path, sources: Collection[str], encoding: str) -> pd.DataFra
         pyarrow.csv.ParseOptions(
             delimiter=delimiter,
             newlines_in_values=True,
+            ignore_empty_lines=len(names) > 1,
             invalid_row_handler=lambda row: "error" if row.text.strip() else "skip",
         ),
         pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(labels, pa.string())),
     ).slice(1)
-    # Spreadsheets write an unused row as a line of delimiters, which is no patient.
-    has_text = [pyarrow.compute.not_equal(pyarrow.compute.utf8_trim_whitespace(column), "") for column in table.columns]
+    if any(
+        pyarrow.compute.any(pyarrow.compute.match_substring_regex(cells, "[\r\n]")).as_py() for cells in table.columns
+    ):
+        _check_quotes(path, encoding, delimiter)
+    table = table.slice(0, _count_used_rows(table))
     frame: pd.DataFrame = table.select(positions).to_pandas(types_mapper=pd.ArrowDtype)
     frame = frame.set_axis([names[position] for position in positions], axis="columns")
-    return frame.set_axis(range(2, len(table) + 2)).loc[functools.reduce(pyarrow.compute.or_, has_text).to_numpy()]
+    return frame.set_axis(range(2, len(table) + 2))
+
+
+def _check_quotes(path: Path, encoding: str, delimiter: str) -> None:
+    """Refuse an unclosed quote, after which Arrow reads the following rows as part of the cell."""
+    row_count = 0
+    with path.open(encoding=encoding, newline="") as file:
+        try:
+            for _ in csv.reader(file, delimiter=delimiter, strict=True):
+                row_count += 1
+        except csv.Error as error:
+            raise DataError(f"row {row_count + 1}: a cell starts with a quote, but does not end with one") from error
+
+
+def _count_used_rows(table: pa.Table) -> int:
+    """Exclude the empty rows at the end, which spreadsheets write. Another empty row may or may not be a patient."""
+    has_text = [pyarrow.compute.not_equal(pyarrow.compute.utf8_trim_whitespace(column), "") for column in table.columns]
+    is_used = functools.reduce(pyarrow.compute.or_, has_text).to_numpy()
+    row_count = int(is_used.sum())
+    if not is_used[:row_count].all():
+        raise DataError(f"row {is_used.argmin() + 2} is empty; delete it, or write NA in it if it is a patient")
+    return row_count
