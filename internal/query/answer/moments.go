@@ -51,6 +51,16 @@ func (group *group) showCovariance(moments moments, first, second int) Value {
 		moments.getScale(first)*moments.getScale(second), moments.getCount())
 }
 
+func (group *group) showCorrelation(moments moments, first, second int) Value {
+	firstDeviation := math.Sqrt(max(0, moments.computeCovariance(first, first)))
+	secondDeviation := math.Sqrt(max(0, moments.computeCovariance(second, second)))
+	if group.protection > 0 && (firstDeviation < moments.getScale(first) || secondDeviation < moments.getScale(second)) {
+		return suppressed // With a deviation below one step, one row can move the correlation by more than its rounding.
+	}
+	correlation := divide(moments.computeCovariance(first, second), firstDeviation*secondDeviation)
+	return group.showMean(newValue(correlation), 1, moments.getCount()).clamp(-1, 1)
+}
+
 func (group *group) addSummaries() {
 	addRow := group.openTable("summary", []string{"column"},
 		"count", "missing", "mean", "variance", "standard_deviation")
@@ -74,11 +84,8 @@ func (group *group) addCovariances() {
 	addRow := group.openTable("covariance", []string{"first", "second"}, "covariance", "correlation")
 	for first := range group.columns {
 		for second := first; second < len(group.columns); second++ {
-			correlation := divide(moments.computeCovariance(first, second), math.Sqrt(
-				max(0, moments.computeCovariance(first, first))*max(0, moments.computeCovariance(second, second))))
 			addRow([]string{group.columns[first].Name, group.columns[second].Name},
-				group.showCovariance(moments, first, second),
-				group.showMean(newValue(correlation), 1, count).clamp(-1, 1))
+				group.showCovariance(moments, first, second), group.showCorrelation(moments, first, second))
 		}
 	}
 }

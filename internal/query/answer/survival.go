@@ -28,11 +28,13 @@ func (group *group) addSurvival() {
 		group.showCount(curve[0].atRisk), group.showCount(missingCount), group.showCount(eventCount), median)
 	addPoint := group.openTable(SurvivalTable, []string{"time"},
 		"at_risk", "events", "censored", "survival", "standard_error")
-	showStep := func(count float64) Value {
+	// count adds up differenceCount differences of two bands, each of which is off by less than a band's width.
+	showStep := func(count, differenceCount float64) Value {
 		if group.isSmall(count) {
 			return suppressed
 		}
-		return newValue(max(0, count))
+		margin := differenceCount * max(0, float64(group.protection)-1)
+		return Value{Estimate: count, Low: count - margin, High: count + margin}.clamp(0, math.Inf(1))
 	}
 	previousSurvival := 1.0
 	eventTotal := 0.0
@@ -44,8 +46,9 @@ func (group *group) addSurvival() {
 			survival = suppressed
 		}
 		if !group.isExact || point.eventCount+point.censoredCount > 0 && !group.isSmall(curve[0].atRisk) {
-			addPoint([]string{query.FormatNumber(group.columns[0].GetEdge(index))}, showStep(point.atRisk),
-				showStep(point.eventCount), showStep(point.censoredCount), survival, newValue(point.standardError))
+			addPoint([]string{query.FormatNumber(group.columns[0].GetEdge(index))}, showStep(point.atRisk, 2),
+				showStep(point.eventCount, 1), showStep(point.censoredCount, 1), survival,
+				newValue(point.standardError))
 		}
 	}
 }

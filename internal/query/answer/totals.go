@@ -87,10 +87,45 @@ func (totals *totals) checkConsistency() error {
 	return nil
 }
 
+// hasCountBelow includes the counts that follow from moments, such as the ones of a column of zeros and ones.
 func (totals *totals) hasCountBelow(minCellSize int) bool {
-	return slices.ContainsFunc(totals.tables, func(table tableTotals) bool {
-		return slices.ContainsFunc(table[0].values, protection(minCellSize).isSmall)
-	})
+	isSmall := protection(minCellSize).isSmall
+	for index, table := range totals.tables {
+		if slices.ContainsFunc(table[0].values, isSmall) ||
+			slices.ContainsFunc(table.sumBoundDistances(totals.definition, index), isSmall) {
+			return true
+		}
+	}
+	return false
+}
+
+// sumBoundDistances returns the exact total of each term in each group, with the term's columns in steps from either of
+// their bounds. Each is at least the number of rows that differ from those bounds.
+func (table tableTotals) sumBoundDistances(definition *query.Definition, tableIndex int) (distances []float64) {
+	layout := definition.Tables[tableIndex]
+	listBounds := func(index int) []int64 {
+		column := definition.Columns[index]
+		return []int64{column.Min - column.Center, column.Max - column.Center}
+	}
+	for termIndex, term := range layout.Terms {
+		firstSums := table[1+slices.Index(layout.Values, term[0])].integers
+		secondSums := table[1+slices.Index(layout.Values, term[len(term)-1])].integers
+		for group, total := range table[1+termIndex].integers {
+			for _, firstBound := range listBounds(term[0]) {
+				distance := firstSums[group] - firstBound*table[0].integers[2*group]
+				if len(term) == 1 {
+					distances = append(distances, math.Abs(float64(distance)))
+					continue
+				}
+				for _, secondBound := range listBounds(term[1]) {
+					// An overflow cancels out if the result is small.
+					product := total - firstBound*secondSums[group] - secondBound*distance
+					distances = append(distances, math.Abs(float64(product)))
+				}
+			}
+		}
+	}
+	return distances
 }
 
 // selectGroup returns the part of each tensor that has index among groupCount equal ones.
