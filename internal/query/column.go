@@ -81,6 +81,9 @@ func (column *Column) CountLevels() int {
 	switch {
 	case len(column.Categories) > 0:
 		return len(column.Categories)
+	case column.BinWidth == 1:
+		// Max has its own bin, because [3, 4] would merge the last two values of a stage or of a time in years.
+		return int(min(math.MaxInt32-1, column.Max-column.Min+1))
 	case column.BinWidth > 0:
 		return int(min(math.MaxInt32-1, (column.Max-column.Min+column.BinWidth-1)/column.BinWidth))
 	}

@@ -83,7 +83,7 @@ func TestLargestQueriesAreAccepted(t *testing.T) {
 	querytest.Parse(fmt.Sprintf("%squestions = [{kind = 'covariance', columns = [%s]}]\n[columns]\n%s",
 		querytest.Exact, strings.Join(names, ","), strings.Join(columns, "\n")))
 	querytest.Parse(querytest.Exact + "questions = [{kind = 'histogram', columns = ['x']}]\n" +
-		"columns.x = {min = 0, max = 49_999, decimals = 0, bin_width = 1}")
+		"columns.x = {min = 0, max = 49_998, decimals = 0, bin_width = 1}")
 }
 
 // A table of other columns than its question's would release what no approver has read.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -257,6 +258,45 @@ columns = {age = {min = 18, max = 100, decimals = 0}, sex.categories = ["F", "M"
 	}
 }
 
+func TestBinsOfOneStepKeepTheMaximumApart(t *testing.T) {
+	values := indexValues(answerExactly(`questions = [
+	{kind = "histogram", columns = ["year"], quantiles = [0.9]},
+	{kind = "survival", columns = ["year", "died"], positive = 1},
+]
+columns = {year = {min = 0, max = 2, decimals = 0, bin_width = 1}, died.categories = [0, 1]}
+`, []querytest.Row{{"year": "1", "died": "0"}, {"year": "2", "died": "1"}, {"year": "2", "died": "0"}}, false))
+	for name, expected := range map[string]float64{
+		"histogram/[2, 2]/count": 2, "quantiles/0.9/value": 2, "survival curve/2/survival": 0.5,
+	} {
+		if actual := values[name].Estimate; actual != expected {
+			t.Errorf("%s is %v, expected %v", name, actual, expected)
+		}
+	}
+}
+
+// No table counts fewer than 100 rows, but the moments of indicators give the cells of their contingency table.
+func TestExportDoesNotGiveASmallCountBackFromMoments(t *testing.T) {
+	const content = `questions = [{kind = "covariance", columns = ["x", "y"]}, {kind = "summary", columns = ["x", "y"]}]
+columns = {x = {min = 0, max = 1, decimals = 0}, y = {min = 1, max = 2, decimals = 0}}
+`
+	// The counts are those of the four combinations of x and y.
+	for smallIndex, counts := range [][]int{{2, 0, 0, 5002}, {5002, 2, 0, 0}, {5002, 102, 2, 102}} {
+		export := func() string {
+			var rows []querytest.Row
+			for index, count := range counts {
+				row := querytest.Row{"x": fmt.Sprint(index / 2), "y": fmt.Sprint(1 + index%2)}
+				rows = append(rows, slices.Repeat([]querytest.Row{row}, count)...)
+			}
+			return string(answerExactly(content, rows, true).FormatCSV())
+		}
+		expected := export()
+		counts[smallIndex]++
+		if actual := export(); actual != expected {
+			t.Errorf("the counts %v give\n%s\nexpected the export of one row less:\n%s", counts, actual, expected)
+		}
+	}
+}
+
 func TestProtectedIntervalsHoldTheExactValues(t *testing.T) {
 	for seed := range uint64(30) {
 		rows := drawRows(seed, 30+30*int(seed))
@@ -267,7 +307,8 @@ func TestProtectedIntervalsHoldTheExactValues(t *testing.T) {
 			if isCount && protection(10).isSmall(expected.Estimate) != value.IsSuppressed {
 				t.Errorf("seed %d: %s is %v for the count %v", seed, name, value, expected)
 			}
-			if (isCount || value.HasInterval()) && IsKnown(expected.Estimate) &&
+			isStep := slices.Contains([]string{"at_risk", "events", "censored"}, path.Base(name))
+			if (isCount || isStep || value.HasInterval()) && IsKnown(expected.Estimate) &&
 				(value.Low > expected.Estimate+1e-9 || value.High < expected.Estimate-1e-9) {
 				t.Errorf("seed %d: %s is %v, expected an interval around %v", seed, name, value, expected)
 			}

@@ -118,7 +118,7 @@ func (group *group) findQuantile(cumulativeCounts []float64, quantile float64) V
 		before = group.getBand(cumulativeCounts[index-1]).Estimate
 	}
 	share := (quantile*total.Estimate - before) / (group.getBand(cumulativeCounts[index]).Estimate - before)
-	width := column.GetEdge(index+1) - column.GetEdge(index) - column.ConvertSteps(1)
+	width := max(0, column.GetEdge(index+1)-column.GetEdge(index)-column.ConvertSteps(1))
 	return Value{
 		Estimate: roundToDigits(column.GetEdge(index)+share*width, 12),
 		Low:      column.GetEdge(findBin(quantile*total.Low, getHigh)),

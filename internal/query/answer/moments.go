@@ -54,8 +54,10 @@ func (group *group) showCovariance(moments moments, first, second int) Value {
 func (group *group) showCorrelation(moments moments, first, second int) Value {
 	firstDeviation := math.Sqrt(max(0, moments.computeCovariance(first, first)))
 	secondDeviation := math.Sqrt(max(0, moments.computeCovariance(second, second)))
-	if group.protection > 0 && (firstDeviation < moments.getScale(first) || secondDeviation < moments.getScale(second)) {
-		return suppressed // With a deviation below one step, one row can move the correlation by more than its rounding.
+	// With a deviation below one step, one row can move the correlation by more than its rounding.
+	isBelowOneStep := firstDeviation < moments.getScale(first) || secondDeviation < moments.getScale(second)
+	if group.protection > 0 && isBelowOneStep {
+		return suppressed
 	}
 	correlation := divide(moments.computeCovariance(first, second), firstDeviation*secondDeviation)
 	return group.showMean(newValue(correlation), 1, moments.getCount()).clamp(-1, 1)

@@ -98,9 +98,10 @@ def _read_categories(spec: Mapping[str, Any], series: "pd.Series[Any]") -> _Colu
     categories = spec["categories"]
     missing_index = len(categories)
     keys = [normalize_text(category) for category in categories]
-    key_counts = Counter(keys)
+    key_counts = Counter([*keys, *_MISSING_TEXTS])
     exact_indexes = {category: index for index, category in enumerate(categories)}
     indexes_by_key = dict.fromkeys(_MISSING_TEXTS, missing_index)
+    # A text must match exactly if it could be two categories, or a category and a missing value, like "Na".
     indexes_by_key |= {key: index if key_counts[key] == 1 else -1 for index, key in enumerate(keys)}
     if set(keys) == {"0", "1"}:
         indexes_by_key |= {"false": indexes_by_key["0"], "true": indexes_by_key["1"]}
@@ -108,14 +109,16 @@ def _read_categories(spec: Mapping[str, Any], series: "pd.Series[Any]") -> _Colu
     found = [exact_indexes.get(str(value).strip(), indexes_by_key.get(normalize_text(value), -1)) for value in values]
     indexes = np.array([*found, missing_index])[codes]  # The code of a missing value is -1.
     if (indexes < 0).any():
-        _refuse_rows(series, indexes < 0, f"one of {categories} or a missing value")
+        _refuse_rows(series, indexes < 0, f"one of {categories} or an empty cell")
     return _Column(indexes, missing_index + 1)
 
 
 def _read_numbers(spec: Mapping[str, Any], series: "pd.Series[Any]", decimal_mark: str) -> _Column:
     numbers = _parse_numbers(series, decimal_mark)
     lowest, highest, center = (spec.get(key, 0) for key in ("min", "max", "center"))
-    starts = range(lowest, highest, spec["bin_width"]) if "bin_width" in spec else [lowest, *spec.get("edges", ())]
+    width = spec.get("bin_width")
+    # Bins of one step give the maximum its own.
+    starts = range(lowest, highest + (width == 1), width) if width else [lowest, *spec.get("edges", ())]
     scale = 10 ** spec.get("decimals", 0)
     # The edges take the type of the numbers, because the float32 nearest to 0.7 is below the float64 nearest to it.
     edges = (np.array([*starts, highest]) / scale).astype(numbers.dtype)
@@ -131,13 +134,14 @@ def _read_numbers(spec: Mapping[str, Any], series: "pd.Series[Any]", decimal_mar
 
 def _parse_numbers(series: "pd.Series[Any]", decimal_mark: str) -> Array:
     """Return floats, with NaN for a missing value."""
-    if series.dtype.kind in "biuf":
-        is_float32 = getattr(series.dtype, "numpy_dtype", series.dtype) == np.float32
+    dtype = series.dtype.categories.dtype if isinstance(series.dtype, pd.CategoricalDtype) else series.dtype
+    if series.dtype.kind in "biu" or dtype.kind == "f":
+        is_float32 = getattr(dtype, "numpy_dtype", dtype) == np.float32
         return np.asarray(series.to_numpy(np.float32 if is_float32 else np.float64, na_value=np.nan))
     codes, values = pd.factorize(series)
     # The code of a missing value is -1, which selects the appended text.
     texts = pd.concat([pd.Series(values).astype("string[pyarrow]"), pd.Series([""], dtype="string[pyarrow]")])
-    texts = texts.str.strip().str.lower()
+    texts = texts.str.strip().str.lower().replace({"false": "0", "true": "1"})
     texts = texts.mask(texts.isin(_MISSING_TEXTS).to_numpy())
     is_valid = texts.str.fullmatch(_NUMBER_PATTERN.replace(r"\.", f"[{decimal_mark}]"), na=True).to_numpy(bool)
     if not is_valid.all():

@@ -1,6 +1,7 @@
 """Compares the sums of the statistics trainer with those of Go's plain implementation, for many forms of a table."""
 
 import io
+import itertools
 import json
 import os
 import subprocess
@@ -92,6 +93,12 @@ def test_invalid_value_names_its_column_and_row(source: str, value: str, expecte
         compute_sums(QUERY, read_table(tmp_path / "rows", SOURCES))
 
 
+def add_notes(*notes: str) -> bytes:
+    """Return ROWS with an unquoted last column that starts with `notes`."""
+    cells = itertools.chain(["note"], notes, itertools.repeat(""))
+    return "".join(f"{line},{cell}\n" for line, cell in zip(ROWS.splitlines(), cells, strict=False)).encode()
+
+
 @pytest.mark.parametrize(
     ("content", "expected"),
     [
@@ -100,13 +107,23 @@ def test_invalid_value_names_its_column_and_row(source: str, value: str, expecte
         (ROWS.replace("weight", "mass").encode(), "0 columns named 'weight'"),
         (ROWS.replace("weight", "age").encode(), "2 columns named 'age'"),
         (ROWS.replace("F", "é").encode("cp1252"), "give its --encoding"),
+        (add_notes('"tall', "short"), "row 2: .* quote"),
+        (add_notes("short", '"tall', "short", '"very" tall'), "row 3: .* quote"),
+        (ROWS.replace("\n", "\n" + "," * 10 + "\n", 1).encode(), "row 2 is empty"),
     ],
-    ids=range(5),
+    ids=range(8),
 )
 def test_damaged_file_is_refused(content: bytes, expected: str, tmp_path: Path) -> None:
     (tmp_path / "rows").write_bytes(content)
     with pytest.raises(DataError, match=expected):
         read_table(tmp_path / "rows", SOURCES)
+
+
+@pytest.mark.parametrize("text", ['age\n50\n""\n60\n', "age\n50\n\n60\n"])
+def test_missing_value_in_the_only_column_is_not_dropped(text: str, tmp_path: Path) -> None:
+    (tmp_path / "rows").write_text(text)
+    with pytest.raises(DataError, match="row 3 is empty"):
+        read_table(tmp_path / "rows", ["age"])
 
 
 def sum_column(column: dict[str, Any], values: Any, /, **table: Any) -> list[Any]:
@@ -120,10 +137,23 @@ def test_declared_category_is_never_missing_or_another_one() -> None:
     assert sum_column(column, values, axes=[0]) == [[1, 0, 2, 1, 1, 1, 2]]
 
 
+def test_missing_value_is_not_counted_as_a_category_in_another_case() -> None:
+    with pytest.raises(DataError, match="row 1: the value is 'NA'"):
+        sum_column({"categories": ["Na", "K"]}, ["Na", "NA"], axes=[0])
+
+
+def test_booleans_are_numbers_in_any_form() -> None:
+    assert sum_column({"max": 1}, [True, "TRUE", "false", None], values=[0], terms=[[0]]) == [[3, 1], 2]
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])
-def test_value_on_an_edge_starts_its_bin(dtype: Any) -> None:
-    column = {"min": 0, "max": 9, "decimals": 1, "bin_width": 1}
-    assert sum_column(column, (np.arange(10) / 10).astype(dtype), axes=[0]) == [[1] * 8 + [2, 0]]
+def test_value_on_an_edge_starts_its_bin(dtype: Any, is_categorical: bool) -> None:
+    numbers = (np.arange(10) / 10).astype(dtype)
+    values = pd.Categorical(numbers) if is_categorical else numbers
+    column = {"min": 0, "max": 9, "decimals": 1}
+    assert sum_column(column | {"bin_width": 1}, values, axes=[0]) == [[1] * 10 + [0]]
+    assert sum_column(column | {"bin_width": 3}, values, axes=[0]) == [[3, 3, 4, 0]]
 
 
 def test_sums_beyond_float64_are_exact() -> None:

@@ -25,7 +25,10 @@ const plotsByTable = {
   "histogram": {
     yName: "count",
     listPoints: (rows) => rows.filter((row) => row.label !== missingLabel).flatMap(({ label, count }) => {
-      const [start, end] = label.slice(1, -1).split(", ").map(Number);
+      const parseEdges = (text) => text.slice(1, -1).split(", ").map(Number);
+      const [firstStart, firstEnd] = parseEdges(rows[0].label);
+      const [start, edge] = parseEdges(label);
+      const end = edge > start ? edge : start + firstEnd - firstStart; // The last bin may hold only the maximum.
       return [[start, 0], [start, count ?? 0], [end, count ?? 0], [end, 0]];
     }),
   },
