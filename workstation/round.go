@@ -101,6 +101,9 @@ func (round *Round) getUploadEnd() time.Time { return *cmp.Or(round.uploadEnd.Lo
 // IsPaused reports that the consortium has paused training, so validators refuse check-ins.
 func (task *Task) IsPaused() bool { return task.opening.IsPaused }
 
+// IsHalted reports that a quorum has halted the ledger for an upgrade. The task stays valid, but no round trains.
+func (task *Task) IsHalted() bool { return task.opening.IsHalted }
+
 // WasCheckInOpen reports whether the roster was still open when the client first saw the round, as its own
 // hospital stated it. Another hospital's statement is not believed, so it is then true, and CheckIn decides.
 func (round *Round) WasCheckInOpen() bool {
@@ -143,6 +146,8 @@ func (round *Round) checkEligibility() error {
 	switch {
 	case round.privacyRefusal != nil:
 		return round.privacyRefusal
+	case round.opening.IsHalted:
+		return errors.New("the ledger is halted for an upgrade")
 	case round.opening.IsPaused:
 		return errors.New("training is paused")
 	case hospital.IsSuspended:

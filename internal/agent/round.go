@@ -198,6 +198,11 @@ func (work *participation) contribute() error {
 	switch refusal := work.checkTask(work.round.Task); {
 	case refusal != nil:
 		return work.newFailure(workstation.OutcomeRefused, refusal.Error())
+	case work.round.IsHalted():
+		// The task outlasts the halt, and so does a result that was trained in advance.
+		work.recordStudyState(stateHalted)
+		<-work.roundContext.Done()
+		return context.Cause(work.roundContext)
 	case work.round.IsPaused():
 		return work.newFailure(OutcomeAbsent, "the consortium has paused training")
 	case !work.round.WasCheckInOpen():

@@ -30,6 +30,8 @@ func (agent *agent) describeTask(source *workstation.Task) string {
 		return stateRefusedPrefix + err.Error()
 	}
 	switch {
+	case source.IsHalted():
+		return stateHalted
 	case source.IsPaused():
 		return statePaused
 	case source.GetTaskNumber() == 0:

@@ -16,6 +16,7 @@ import (
 const (
 	stateActive        = "active"
 	statePaused        = "paused"
+	stateHalted        = "halted for an upgrade"
 	stateWaiting       = "waiting for more hospitals to join"
 	stateRefusedPrefix = "refused: "
 	stateEnded         = "ended"

@@ -22,7 +22,28 @@ import (
 
 func newGovernanceCommand() *cobra.Command {
 	return newGroupCommand("governance", "Change the consortium with a quorum of hospitals",
-		newProposeCommand(), newGovernanceShowCommand(), newApproveCommand(), newRejectCommand(), newWithdrawCommand())
+		newProposeCommand(), newGovernanceShowCommand(), newApproveCommand(), newRejectCommand(), newWithdrawCommand(),
+		newEndHaltCommand())
+}
+
+func newEndHaltCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "end-halt",
+		Short: "Vote to end the halt without an upgrade; the vote is final",
+		Args:  cobra.NoArgs,
+	}
+	return configureOperatorCommand(command, func(
+		ctx context.Context, client *operator.Client, _ []string,
+	) (*report, error) {
+		if _, err := client.SubmitAction(ctx, &governance.Action{EndHalt: true}, nil); err != nil {
+			return nil, err
+		}
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &report{status, func(table io.Writer) { writeValidatorStatus(table, status) }}, nil
+	})
 }
 
 func parseProposalID(text string) (uint64, error) {
@@ -105,6 +126,9 @@ func reportOverview(ctx context.Context, client *operator.Client) (*report, erro
 		fmt.Fprintf(table, "round\t%d\nepoch\t%d\nquorum\t%d of %d\npaused\t%t\nmodel\t%v\n",
 			overview.Round, overview.Epoch, overview.Quorum, len(membership.ListValidators(overview.Hospitals)),
 			overview.IsPaused, overview.Model)
+		if overview.IsHalted {
+			fmt.Fprintf(table, "upgrade\t%v\n", governance.ErrHalted)
+		}
 		fmt.Fprintf(table, "privacy\t%s\n", describePrivacy(overview.Settings.GetPrivacy()))
 		if noise := describeNoise(overview, nil); noise != "" {
 			fmt.Fprintf(table, "budget\t%s\n", noise)

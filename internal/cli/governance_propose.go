@@ -63,6 +63,7 @@ func newProposeCommand() *cobra.Command {
 		newChangeCommand("unpin-model DIGEST", "Remove the pin of a model", governance.UnpinModel, parseChange),
 		newChangeCommand("pause", "Pause training", governance.PauseTraining, parseChange),
 		newChangeCommand("resume", "Resume training", governance.ResumeTraining, parseChange),
+		newChangeCommand("halt", "Halt the ledger for an upgrade", governance.HaltLedger, parseChange),
 		newProposeStudyCommand(),
 		newProposeQueryCommand(),
 		newProposeTermsCommand(),
@@ -161,7 +162,7 @@ func newChangeCommand(usage, summary string, kind governance.Kind, parse changeP
 // parseChange is the changeParser of each kind whose arguments are the change's own values.
 func parseChange(_ context.Context, draft *proposalDraft, arguments []string) (err error) {
 	switch draft.Kind {
-	case governance.PauseTraining, governance.ResumeTraining:
+	case governance.PauseTraining, governance.ResumeTraining, governance.HaltLedger:
 		return nil
 	case governance.SetSettings, governance.SetConfiguration:
 		draft.Settings, err = parseAssignments(arguments)

@@ -61,6 +61,9 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 	if status.Conflict != "" {
 		fmt.Fprintf(table, "halted\t%s; run 'fedledger doctor'\n", status.Conflict)
 	}
+	if status.UpgradeHalt != nil {
+		fmt.Fprintf(table, "upgrade\t%v\n", status.UpgradeHalt)
+	}
 	writeFailingTasks(table, status.FailingTasks)
 	for _, progress := range status.Transfers {
 		fmt.Fprintf(table, "%s\t%v\n", progress.Subject, progress)

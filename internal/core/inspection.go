@@ -60,5 +60,6 @@ type Inspection struct {
 
 // IsPaused reports whether the ledger trains nothing.
 func (inspection *Inspection) IsPaused() bool {
-	return inspection.Membership.IsTrainingPaused() && !inspection.IsForeignRound
+	return inspection.Membership.IsTrainingPaused() && !inspection.IsForeignRound ||
+		inspection.Status.UpgradeHalt != nil
 }

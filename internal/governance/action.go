@@ -58,6 +58,8 @@ type Action struct {
 	// Lead is a change that the lead of Lead.Study makes without a vote: SetConfiguration, PauseTraining,
 	// ResumeTraining, the result of NewLeadRollback, CreateStudy for a query, or EndStudy of a query.
 	Lead *Change `cbor:",omitempty"`
+	// EndHalt votes to go on without an upgrade. The validator orders it as an idle notice, and not as a Submission.
+	EndHalt bool `cbor:",omitempty"`
 }
 
 // Motion is a change and the agreed time at which it can no longer be applied.
@@ -105,7 +107,7 @@ func (action *Action) countOperations() (fieldCount int) {
 	for _, isSet := range []bool{
 		action.Propose != nil, action.Approve != 0, action.Withdraw != 0, len(action.Enroll) > 0,
 		len(action.Revoke) > 0, action.ShareKey != nil, action.EnrollStandby != nil, action.RevokeStandby,
-		action.Reject != nil, action.Consent != nil, action.Lead != nil,
+		action.Reject != nil, action.Consent != nil, action.Lead != nil, action.EndHalt,
 	} {
 		if isSet {
 			fieldCount++

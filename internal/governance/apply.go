@@ -76,6 +76,7 @@ func (change *Change) EditRecords(members *membership.Membership) error {
 		return change.applyPin(&members.Study)
 	case PauseTraining, ResumeTraining:
 		members.IsPaused = change.Kind == PauseTraining
+	case HaltLedger: // It changes no record, and sets Transition.IsHalted.
 	default:
 		return change.applyToHospital(members)
 	}

@@ -20,6 +20,8 @@ type Transition struct {
 	Departed    []auditlog.EpochValidator
 	// HasDeferredDeparture reports that an approved proposal stays open because of Boundary.DefersDepartures.
 	HasDeferredDeparture bool
+	// IsHalted reports that a HaltLedger is applied, so the next round is halted.
+	IsHalted bool
 	// Entries follow the round's result in the log.
 	Entries []any
 }
@@ -37,7 +39,7 @@ type Boundary struct {
 	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
 	// AllowsSeveralReplacements is the rule of protocols 1 to 3, which keep only the last model of a round.
 	AllowsSeveralReplacements bool
-	// DefersDepartures keeps open a proposal by which a validator's key would leave, with all later ones.
+	// DefersDepartures keeps open a proposal for a halt or by which a validator's key would leave, with all later ones.
 	DefersDepartures bool
 }
 
@@ -71,7 +73,8 @@ func (executor *Executor) applyApprovedChange(
 //
 // Proposals apply in order of ID, each checked against the result of the earlier ones. One that changes the
 // validators is the last: the others stay open, and need a quorum of the new hospitals. A second one that replaces the
-// model stays open with all later ones, so that each applied model is the global one of a round.
+// model stays open with all later ones, so that each applied model is the global one of a round. So does any other
+// change after a halt, so that no halted round starts an epoch.
 func (boundary *Boundary) ComputeTransition() *Transition {
 	transition := &Transition{
 		State: State{
@@ -95,7 +98,7 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 			proposal.Outcome = auditlog.OutcomeExpired
 		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch && !isDeferring:
 			isDeferring = transition.Replacements[proposal.Change.Study] != nil && proposal.Change.ReplacesModel() &&
-				!boundary.AllowsSeveralReplacements
+				!boundary.AllowsSeveralReplacements || transition.IsHalted && proposal.Change.Kind != HaltLedger
 			if !isDeferring {
 				boundary.applyProposal(transition, &proposal)
 				isDeferring = transition.HasDeferredDeparture
@@ -139,11 +142,13 @@ func (boundary *Boundary) applyProposal(transition *Transition, proposal *Propos
 			transition.Departed = append(transition.Departed, validator)
 		}
 	}
-	if boundary.DefersDepartures && len(transition.Departed) > 0 {
+	isHalt := proposal.Change.Kind == HaltLedger
+	if boundary.DefersDepartures && (isHalt || len(transition.Departed) > 0) {
 		transition.Departed, transition.HasDeferredDeparture = nil, true
 		return
 	}
 	proposal.Outcome = auditlog.OutcomeApplied
+	transition.IsHalted = isHalt
 	transition.StartsEpoch = len(transition.Departed) > 0 || len(next) != len(previous)
 	members.RecordFormerPolicies(transition.Membership)
 	members.CarryAcceptances(transition.Membership.Settings.GetPolicy())

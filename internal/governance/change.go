@@ -47,6 +47,8 @@ const (
 	SetTerms    Kind = "set_terms"    // Plan
 	EndStudy    Kind = "end_study"
 	DeleteStudy Kind = "delete_study"
+
+	HaltLedger Kind = "halt_ledger"
 )
 
 const (
@@ -181,6 +183,8 @@ func (change *Change) describeKind() (text string, stated Change) {
 		return fmt.Sprintf("%s %q", strings.ReplaceAll(string(change.Kind), "_", " "), change.Name), stated
 	case PauseTraining, ResumeTraining:
 		return strings.ReplaceAll(string(change.Kind), "_", " "), Change{Kind: change.Kind}
+	case HaltLedger:
+		return "halt the ledger for an upgrade", Change{Kind: change.Kind}
 	case PinModel, UnpinModel:
 		text = fmt.Sprintf("%s %v", strings.ReplaceAll(string(change.Kind), "_", " "), change.Model)
 		return text, Change{Kind: change.Kind, Model: change.Model}

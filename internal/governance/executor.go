@@ -31,6 +31,7 @@ type Executor struct {
 	isProtocol3      bool
 	// defersDepartures is set by DeferDepartures.
 	defersDepartures bool
+	isHalted         bool
 }
 
 type outcomeKey struct {
@@ -115,6 +116,12 @@ func (executor *Executor) CheckAction(hospital identity.HospitalIndex, action *A
 	if err := action.Validate(); err != nil {
 		return err
 	}
+	if executor.isHalted {
+		return executor.checkHaltedAction(hospital, action)
+	}
+	if action.EndHalt {
+		return errNotHalted
+	}
 	if action.Accept != nil && !action.IsVote() {
 		return executor.checkAcceptance(executor.current.Hospitals[hospital], action.Accept)
 	}
@@ -140,6 +147,8 @@ func (executor *Executor) executeAction(
 	switch {
 	case action.IsVote() && executor.current.Hospitals[hospital].IsMember:
 		return 0, nil, fmt.Errorf("hospital %q is a member, and only hospitals with a validator propose and vote", name)
+	case action.EndHalt:
+		return 0, nil, errNotHalted // A halted round executes no submission.
 	case action.Propose != nil:
 		proposalID, entry, err = executor.openProposal(name, action.Propose)
 	case action.Approve != 0:
@@ -285,6 +294,7 @@ func (executor *Executor) GetOverview(hospital string, id membership.StudyID, pr
 		Round:           executor.round,
 		Quorum:          identity.GetQuorum(members.CountValidators()),
 		IsPaused:        members.IsTrainingPaused(),
+		IsHalted:        executor.isHalted,
 		Settings:        members.Settings,
 		Configuration:   members.Configuration,
 		Hospitals:       members.ResolveSampleQuotas(),

@@ -97,6 +97,8 @@ type Overview struct {
 	Settings  membership.Settings   `json:"settings"`
 	Hospitals []membership.Hospital `json:"hospitals"`
 	Auditors  []membership.Auditor  `json:"auditors"`
+	// IsHalted reports a halt for an upgrade.
+	IsHalted bool `json:"halted,omitempty"`
 	// Configuration is what trainers receive.
 	Configuration membership.Configuration `json:"configuration,omitempty"`
 	// EnrolledSamples holds, by hospital, the sum of its workstations' max_sample_count.

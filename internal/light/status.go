@@ -147,6 +147,9 @@ func (light *Node) GetStatus() *protocol.Status {
 		if opening.Terms != nil {
 			status.Study = opening.Terms.Name
 		}
+		if opening.IsHalted {
+			status.UpgradeHalt = &protocol.UpgradeHalt{IsReady: true}
+		}
 		status.PrivacyBudget = opening.Settings.GetBudget(opening.SpentRho)
 	}
 	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {

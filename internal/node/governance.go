@@ -49,7 +49,8 @@ func (submitter *actionSubmitter) submitAction(
 		round: submitter.state.Domain.Round,
 		index: submitter.state.Governance.GetActionCount(self),
 	}
-	if position != submitter.submitted && position.index < governance.MaxActionsPerRound {
+	if position != submitter.submitted && position.index < governance.MaxActionsPerRound &&
+		!submitter.state.Snapshot.IsHalted {
 		submitter.submitted = position
 		submission := governance.Submission{Index: position.index, Nonce: nonce, Action: *action}
 		submitter.ledger.Submit(protocol.PayloadGovernance, wire.Encode(submission))

@@ -17,6 +17,8 @@ const modelFetchTimeout = 30 * time.Second
 // operatorTask is the state of an operator's request that waits for a model or for the ledger.
 type operatorTask struct {
 	nonce wire.Digest
+	// round is the one in which the task began.
+	round uint64
 	// member is nil unless the task is the action of that hospital.
 	member *identity.HospitalIndex
 	// files lists those of change, which must be held and checked first. The first checkedCount of them are.
@@ -42,7 +44,7 @@ func (node *Node) iterateOperatorTasks(yield func(*operatorTask) bool) {
 }
 
 func (node *Node) newOperatorTask(change *governance.Change) *operatorTask {
-	task := &operatorTask{}
+	task := &operatorTask{round: node.state.Domain.Round}
 	node.Host.ReadRandom(task.nonce[:])
 	if change != nil {
 		task.change = *change
@@ -96,6 +98,10 @@ func (source *logSource) AdvanceOperatorTask() {
 		source.checkProposedFile()
 	case request.Operation == protocol.GetProposedModel:
 		request.Respond(&protocol.Response{Body: source.task.body})
+	case request.Action.EndHalt:
+		source.advanceHaltVote()
+	case state.Snapshot.IsHalted:
+		request.Refuse(protocol.RefusalInvalid, "%v", governance.ErrHalted)
 	default:
 		node.actions.submitAction(node.roleManager.roles.self.GetHospital(), source.task.nonce, request.Action)
 	}

@@ -243,7 +243,8 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	state := manager.state
 	timer := manager.roles.timer
 	// The departed validators are peers for this round only, so it must not end before its epoch is proven.
-	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() {
+	// Only the operator asks to end a halted round.
+	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() || state.Snapshot.IsHalted {
 		return false
 	}
 	now := manager.Host.Now()

@@ -45,6 +45,7 @@ func (snapshots *snapshotStore) loadSnapshot() (*round.Snapshot, error) {
 // through the start of each unproven epoch again, which gets it certified.
 //
 // The write needs no sync: if a crash loses it, the previous snapshot and the synced blocks give the same state.
+// That of a halt is synced, because the release that follows it cannot execute those blocks.
 func (snapshots *snapshotStore) storeSnapshot() {
 	snapshot := snapshots.state.Snapshot
 	_, certifiedSize := snapshots.certifier.GetLatest()
@@ -53,7 +54,11 @@ func (snapshots *snapshotStore) storeSnapshot() {
 		return
 	}
 	snapshots.stored = snapshots.state.Context
-	snapshots.Store.Write(new(store.Batch).Set(snapshotKey, snapshots.state.SnapshotBytes))
+	write := snapshots.Store.Write
+	if snapshot.IsHalted {
+		write = snapshots.Store.WriteSynced
+	}
+	write(new(store.Batch).Set(snapshotKey, snapshots.state.SnapshotBytes))
 	snapshots.storedHeights = append(snapshots.storedHeights, snapshot.Height)
 	if len(snapshots.storedHeights) > retainedBlockRounds {
 		snapshots.ledger.Prune(snapshots.storedHeights[0])

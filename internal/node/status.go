@@ -72,6 +72,7 @@ func (node *Node) GetStatus() *protocol.Status {
 	status.PrivacyObstacle = state.Study.DescribePrivacyObstacle(status.Hospital)
 	status.PrivacyBudget = state.GetBudget()
 	status.UpdateBits, status.PackingObstacle = state.Study.DescribePacking()
+	status.UpgradeHalt = node.describeUpgradeHalt()
 	status.HasLostLedger = node.firstStart.hasLostLedger
 	status.AwaitedHospitals = node.listAwaitedHospitals()
 	status.IsBlockMissing = node.ledger.IsBlockMissing()

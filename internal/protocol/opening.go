@@ -47,6 +47,8 @@ type Opening struct {
 	// IsPublic marks what a round of another study shows to those who have not joined that one: the fields of study 0.
 	// Nobody can check in with it. The round_open entry holds its digest as PublicDigest.
 	IsPublic bool `cbor:",omitempty"`
+	// IsHalted reports that a quorum has halted the ledger for an upgrade. The opening of a round then has IsPaused.
+	IsHalted bool `cbor:",omitempty"`
 }
 
 // GetStudyID returns the ID of the opening's study.

@@ -129,7 +129,7 @@ type FinalizedBlock struct {
 // An idle notice states instead that a change has waited for the idle timeout with nobody checked in, and a failure
 // notice that the recovery phase is overdue and that there is a reason to end it or, during the uploads, that the
 // round may have closed before its author lost data. An early notice is a roster notice that counts only once every
-// workstation has checked in.
+// workstation has checked in. In a halted round, an idle notice is an operator's vote to end the halt.
 type Notice struct {
 	UnixMillis int64
 	// NormLevels is, in a dropout notice before protocol 5, what BatchManifest.NormLevels is now.

@@ -60,6 +60,8 @@ type Status struct {
 	MemberStandby *StandbyHealth `json:"member_standby,omitempty"`
 	// Conflict is empty unless the validator has halted because the ledger has two certified histories.
 	Conflict string `json:"conflict,omitempty"`
+	// UpgradeHalt is nil unless a quorum has halted the ledger for an upgrade.
+	UpgradeHalt *UpgradeHalt `json:"upgrade_halt,omitempty"`
 	// Privacy is the policy. PrivacyObstacle says why it keeps all workstations of Hospital out of rounds, if it does.
 	Privacy         string `json:"privacy,omitempty"`
 	PrivacyObstacle string `json:"privacy_obstacle,omitempty"`

@@ -41,6 +41,8 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 func (state *State) executePayload(payload *protocol.Payload) {
 	isInvestigating := state.Investigation.IsOpen()
 	switch phase := state.Phase; {
+	case state.Snapshot.IsHalted:
+		state.executeHaltedPayload(payload)
 	case payload.Kind == protocol.PayloadCheckIns && phase == protocol.PhaseCheckIn:
 		state.admitCheckIns(decodeValidated[protocol.CheckInCertificate](payload))
 		state.sealCompleteRoster()

@@ -20,7 +20,8 @@ var errEndedForDeparture = errors.New("the investigation of the previous round w
 
 // HasEndedForChange reports whether abortReason is that of a round that ended before its roster to apply a change.
 func HasEndedForChange(abortReason string) bool {
-	return abortReason == ErrEndedForChange.Error() || abortReason == errEndedForDeparture.Error()
+	return abortReason == ErrEndedForChange.Error() || abortReason == errEndedForDeparture.Error() ||
+		abortReason == errHaltEnded.Error()
 }
 
 // getMaxArtifactBytes returns the size of a model or an aggregate of members, whichever is larger.
@@ -61,6 +62,7 @@ func (state *State) applyGovernance(next *Snapshot) *governance.Transition {
 	transition := state.Governance.FinishRound(state.UnixMillis, len(state.CheckIns) == 0)
 	next.Membership, next.Governance = *transition.Membership, transition.State
 	next.HasDeferredDeparture = transition.HasDeferredDeparture
+	next.IsHalted = transition.IsHalted
 	for _, entry := range transition.Entries {
 		state.appendEntry(entry)
 	}

@@ -50,7 +50,7 @@ func (snapshot *Snapshot) isScheduled() bool {
 }
 
 // scheduleStudy updates the task and the schedule of view, which has the decisions of the ended round.
-func (state *State) scheduleStudy(view StudyView) {
+func (state *State) scheduleStudy(view StudyView, isHalted bool) {
 	isOwnRound := view.Membership.GetID() == state.Study.GetID()
 	settings := &view.Membership.Settings
 	// No workstation has masked an update in a round that ended for a change, so its result stays valid.
@@ -63,7 +63,7 @@ func (state *State) scheduleStudy(view StudyView) {
 			schedule.IdleRoundCount = 0
 		}
 	}
-	isTaskChanged := state.updateTask(view, isUsedUp)
+	isTaskChanged := state.updateTask(view, isUsedUp, isHalted)
 	trainingDelay := view.Task.Due.GetRemaining(state.UnixMillis)
 	periodDelay := computePeriodDelay(settings, state.UnixMillis)
 	switch {
@@ -97,7 +97,7 @@ func (state *State) isAwaited(id membership.StudyID) bool {
 func (state *State) wasPreempted() bool {
 	opened := state.Snapshot.UnixMillis
 	window := state.StudyState.Schedule.Due.GetRemaining(opened) + time.Duration(state.Study.Settings.CheckInTimeout)
-	return state.Snapshot.HasDeferredDeparture ||
+	return state.Snapshot.HasDeferredDeparture || state.Snapshot.IsHalted ||
 		HasEndedForChange(state.Result.AbortReason) && state.UnixMillis-opened < window.Milliseconds()
 }
 

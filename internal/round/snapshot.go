@@ -49,8 +49,12 @@ type Snapshot struct {
 	Departed []auditlog.EpochValidator
 	// Investigation is nil unless the previous round is investigated.
 	Investigation *investigation.Subject `cbor:",omitempty"`
-	// HasDeferredDeparture is set if the removal or replacement of a validator waits for the end of Investigation.
+	// HasDeferredDeparture is set if a halt, or the removal or replacement of a validator, waits for the end of
+	// Investigation.
 	HasDeferredDeparture bool `cbor:",omitempty"`
+	// IsHalted is set if a quorum has halted the ledger for an upgrade. The round then neither starts an epoch nor has
+	// an Investigation.
+	IsHalted bool `cbor:",omitempty"`
 	// WorkstationRhos holds, by name, the cost of the releases of all studies that have credited each workstation.
 	WorkstationRhos map[string]differential.Decimal `cbor:",omitempty"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.

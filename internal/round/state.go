@@ -122,8 +122,14 @@ func Open(snapshot *Snapshot) (state *State, entry []byte) {
 
 func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	view, _ := snapshot.GetStudy(snapshot.OpenStudy)
+	if snapshot.IsHalted {
+		// The round's study is paused only in this copy, so that its task and a pause by a vote outlast the halt.
+		view.Membership = new(*view.Membership)
+		view.Membership.IsPaused = true
+	}
 	members := view.Membership
 	opening := view.newOpening(snapshot.Domain)
+	opening.IsHalted = snapshot.IsHalted
 	opening.Hospitals = members.Hospitals
 	if snapshot.Version >= 4 {
 		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)
@@ -169,6 +175,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	if snapshot.IsProtocol3() {
 		state.Governance.UseProtocol3Rules()
 	}
+	if snapshot.IsHalted {
+		state.Governance.RecordHalt()
+	}
 	if snapshot.Investigation != nil {
 		state.Investigation = investigation.New(snapshot.Investigation, members, state.Committee, state.appendEntry)
 	}
@@ -212,6 +221,7 @@ func (snapshot *Snapshot) encodePublicOpening(opening *protocol.Opening) []byte 
 	public := view.newOpening(opening.Domain)
 	public.Hospitals = opening.Hospitals
 	public.EnrollmentDigests = opening.EnrollmentDigests
+	public.IsHalted = opening.IsHalted
 	public.IsPublic = true
 	return wire.Encode(public)
 }

@@ -21,6 +21,7 @@ func (state *State) carryStudies(next *Snapshot, transition *governance.Transiti
 	isChanged := transition.Membership != previous
 	isEnrollmentChanged := isChanged && (!slices.Equal(previous.Hospitals, next.Membership.Hospitals) ||
 		!slices.Equal(previous.Workstations, next.Membership.Workstations))
+	mayTasksChange := isEnrollmentChanged || state.Snapshot.IsHalted || next.IsHalted
 	for id := range membership.StudyID(1 + len(next.StudyStates)) {
 		isEdited := isChanged &&
 			(id == 0 || int(id) > len(previous.Studies) || previous.Studies[id-1] != next.Membership.Studies[id-1])
@@ -32,7 +33,7 @@ func (state *State) carryStudies(next *Snapshot, transition *governance.Transiti
 			})
 		case study == nil:
 		case isEdited, id == state.Study.GetID(), state.isAwaited(id),
-			isEnrollmentChanged && !study.IsEnded, state.hasInvestigationFailed(id):
+			mayTasksChange && !study.IsEnded, state.hasInvestigationFailed(id):
 			state.carryStudy(next, id, transition.Replacements[id])
 		}
 	}
@@ -65,7 +66,7 @@ func (state *State) carryStudy(next *Snapshot, id membership.StudyID, replacemen
 		})
 	}
 	if next.isScheduled() || view.Task.Digest != (wire.Digest{}) {
-		state.scheduleStudy(view)
+		state.scheduleStudy(view, next.IsHalted)
 	}
 	if id == 0 {
 		next.StudyState = *view.StudyState

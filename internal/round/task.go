@@ -21,6 +21,8 @@ type Task struct {
 	EntryIndex int64
 	// ContentDigest covers what a workstation trains. If that changes, the task is withdrawn.
 	ContentDigest wire.Digest
+	// IsHalted tells the workstations of a task that its round waits for the end of a halt.
+	IsHalted bool `cbor:",omitempty"`
 }
 
 // EncodeTask returns the protocol.Opening that the latest task entry of study id certifies, or nil if it has none.
@@ -36,11 +38,13 @@ func (view StudyView) newTaskOpening(ledger wire.Digest) protocol.Opening {
 	opening := view.newOpening(wire.Domain{Ledger: ledger})
 	// The stored settings change only with the study, so a change of the consortium's withdraws no task.
 	opening.Settings = view.Membership.GetStudy(view.Membership.GetID()).Settings
+	opening.IsHalted = view.Task.IsHalted
 	return opening
 }
 
 func (view StudyView) computeContentDigest(ledger wire.Digest) wire.Digest {
 	opening := view.newTaskOpening(ledger)
+	opening.IsHalted = false
 	opening.Consents = nil
 	opening.Acceptances = nil
 	opening.FormerPolicies = nil
@@ -51,7 +55,7 @@ func (view StudyView) computeContentDigest(ledger wire.Digest) wire.Digest {
 }
 
 // updateTask keeps the task of view unless it is used up or withdrawn, and logs any change of it.
-func (state *State) updateTask(view StudyView, isUsedUp bool) (isChanged bool) {
+func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) (isChanged bool) {
 	ledger := state.Domain.Ledger
 	task := view.Task
 	members := view.Membership
@@ -67,6 +71,7 @@ func (state *State) updateTask(view StudyView, isUsedUp bool) (isChanged bool) {
 		}
 		view.Task.ContentDigest = view.computeContentDigest(ledger)
 	}
+	view.Task.IsHalted = isHalted && canTrain
 	view.Task.Digest = wire.HashBytes(wire.Encode(view.newTaskOpening(ledger)))
 	view.Task.EntryIndex = task.EntryIndex
 	if view.Task.Digest == task.Digest {

@@ -106,6 +106,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		findings = append(findings, checkTasks(local.status.FailingTasks)...)
 		findings = append(findings, checkResources(local.status)...)
 		findings = append(findings, checkPrivacy(local.status)...)
+		findings = append(findings, checkUpgradeHalt(local.status)...)
 		findings = append(findings, checkStudies(local.studies)...)
 		findings = append(findings, checkLinkRate(local.status, local.hospitals)...)
 	}

@@ -50,6 +50,10 @@ func (notices *noticeList) addPrivacy(study *studyObservation) {
 }
 
 func (notices *noticeList) addCurrentRound(observed *observation) {
+	if halt := observed.Status.UpgradeHalt; halt != nil {
+		notices.addNotice(severityWarning, "Halted for an upgrade", "%v.", halt)
+		return
+	}
 	if observed.Status.PrivacyObstacle != "" || observed.IsForeignRound {
 		return
 	}
