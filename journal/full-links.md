@@ -90,6 +90,19 @@ With 13 hospitals on 20 Mbit/s and 3 million parameters, one run of three rounds
 | Half | 31, 22, 20 |
 | None | 23, 29, 22 |
 
+A later profile of ten validators, over the start and two rounds, had these shares. The target needs 40% less.
+
+| Work | Share | What could go |
+|---|---|---|
+| Heartbeats, other messages and the scheduler | About 25% | The acknowledgements of heartbeats, 6% and some of the scheduler. A dead connection would then be replaced after 5 to 7 s instead of 1.7 to 3.7, which outlasts `ContactTimeout` |
+| Signatures | 14% | 2% with a cache of all workstations' keys, for 36 MB at 24,000 |
+| Opening and checking shares | 11% | Nothing: one key agreement and one evaluation for each workstation |
+| Pair seeds, and masks | 10% | Nothing, [as at full size](unmasking-bound.md) |
+| TLS handshakes | 7% | Most precede the first round |
+| Syncs of shares and shards; execution; garbage collection | 3% each | |
+
+None of these was built: together they would reach about 6.5 core-seconds.
+
 ## On an idle machine
 
 c7a07a62 on 32 idle cores, three runs of two rounds each. All passed the independent check. That commit still sends late sums ahead of stripes, which 2503d808 reverts.

@@ -69,6 +69,17 @@ the target of 1.3. The runner's process then gets the share of one validator, so
 
 Rejected on paper: a leader that delays its blocks. The followers would need a longer timeout, which a faulty leader could then use.
 
+## Members
+
+A member has cores of its own, so its run clock does not slow with a validator's. Two of its timers therefore added load when the validators were slowest.
+
+| Loop | Change | Its gain |
+|---|---|---|
+| An acknowledgement that is 1.7 s late made each member dial again, and abandon that handshake after 2 s | A starved process says so in its acknowledgements, and for 30 s its peers wait as if they were starved themselves | Tested, but not timed alone |
+| Unanswered probes, and the digests of unordered certificates, went to every validator each second | The pause is half of the silence so far, up to 8 s, and restarts with a disconnection | In a check-in of 160 hospitals that stalled for 3 minutes, 25,400 announcements instead of 61,500, and 6,400 probes instead of 8,400 |
+
+In that run, three quarters of all messages were heartbeats, and both changes together left the total at 1.3 million.
+
 ## The end of a split
 
 | Cause | Change |

@@ -12,6 +12,21 @@ Both attempts had a model of 10,000 parameters, on 32 cores that other runs shar
 Alone, each part is cheap. A member starts in 0.3 core-seconds, and then holds 240 connections, 61 MB and 0.8% of a core. A simulated workstation's check-in
 took 16 core-ms, of which a fifth was TLS, and a twentieth was copying the list of all gateways. That copy is gone.
 
+### The first complete run
+
+Three further attempts had 32 idle AMD EPYC cores and 128 GB, one round, and deadlines of 2 to 3 minutes.
+
+| Build | `timeout_factor` | Result |
+|---|---|---|
+| fae18a4f, with the [fix for late validators](late-validators.md) | 1 | Under 800 check-ins at the validators that still answered after 4 minutes. The host withheld 40% of the cores, so this is no baseline for the next row |
+| 32a9e2ee, whose starved validators [say so to their peers](overload-feedback.md#members) | 1 | All 24,000 on the roster after 136 s, and 11,400 credited 5 minutes later. All cores were busy throughout |
+| 2a3a4b17, with the backoff of probes | 4 | **Published with all 22,793 credits, and passed the independent check.** Check-in 57 s + ingest 86 + close 24 = 167 s |
+
+That round used 5,380 core-seconds, which is 168 s of the machine: 1,420 in the runner, up to 39 in a validator, and about 3.3 in a member. Free memory fell to 9 GB while 24,000 workstations held their rosters.
+
+**Heartbeats bind at factor 1.** While the round waited for its deadline, the processes used 4.7 cores at a quarter of the heartbeats' rate, so up to 19 at the full rate.
+Each of the 32,400 pairs of a member and a validator exchanges two heartbeats and two acknowledgements every 2 s. On separate machines that is a few percent of a core for each process.
+
 ## Question
 
 Do `six-hundred` and `six-hundred-faulty` complete with every credit once each validator has its own machine, and what binds them and `ten-times`?
