@@ -20,6 +20,8 @@ const (
 	// scriptTimeout only ends a script that is stuck.
 	scriptTimeout   = 4 * time.Minute
 	scriptPortCount = 32
+	// watchdogScript ends the process group when the test binary is killed, which also releases the locks of its ports.
+	watchdogScript = "( (read -ru 3 || kill -KILL 0) & ); exec 3<&-\n"
 	maxOutputBytes  = 6000
 )
 
@@ -76,7 +78,12 @@ func runScript(t *testing.T, script string) (directory string) {
 	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", "PS4='+ ${SECONDS}s '; set -x\n"+script)
+	script = watchdogScript + "PS4='+ ${SECONDS}s '; set -x\n" + script
+	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer func() { _, _ = reader.Close(), writer.Close() }()
+	command.ExtraFiles = []*os.File{reader}
 	command.Dir = directory
 	command.Stdout = output
 	command.Stderr = output
@@ -87,7 +94,7 @@ func runScript(t *testing.T, script string) (directory string) {
 	if err := command.Wait(); err != nil {
 		t.Errorf("script: %v (context: %v)", err, ctx.Err())
 	}
-	// The group is empty after a script that stops its processes.
+	// A script may have ended the whole group.
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 	requireNoError(t, output.Close())
 	checkLogs(t, directory)
