@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -79,6 +80,10 @@ func newStudyShowCommand() *cobra.Command {
 			writeTerms(table, overview)
 			fmt.Fprintf(table, "state\t%s\nreleased rounds\t%s\nmodel\t%v\n",
 				summary.State, formatReleases(&summary), summary.Model)
+			if summary.DueUnixMillis != 0 {
+				dueTime := time.UnixMilli(summary.DueUnixMillis).UTC()
+				fmt.Fprintf(table, "next round due\t%s\n", dueTime.Format(time.RFC3339))
+			}
 			if summary.Participation == governance.ParticipationJoined {
 				fmt.Fprintf(table, "this hospital\tjoined with %s\n", describeWorkstations(&study.Consent))
 			}

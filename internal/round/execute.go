@@ -59,7 +59,7 @@ func (state *State) executePayload(payload *protocol.Payload) {
 		}
 	case payload.Kind == protocol.PayloadIdleNotice && !isInvestigating && state.CanEndForChange():
 		if state.countNotice(payload) {
-			state.abortRound(ErrEndedForChange)
+			state.abortForChange()
 		}
 	case payload.Kind == protocol.PayloadBatch && phase == protocol.PhaseSubmit:
 		state.creditBatch(decodeValidated[protocol.BatchCertificate](payload))

@@ -18,10 +18,22 @@ var ErrEndedForChange = errors.New("no workstation had checked in, so the round 
 var errEndedForDeparture = errors.New("the investigation of the previous round was over, so the round ended early to " +
 	"apply a governance change")
 
+// errPostponedForChange replaces ErrEndedForChange in a round with a training time that has check-ins.
+var errPostponedForChange = errors.New("the task and its trained updates stay valid, but the check-ins are repeated, " +
+	"because the round ended early to apply a governance change")
+
 // HasEndedForChange reports whether abortReason is that of a round that ended before its roster to apply a change.
 func HasEndedForChange(abortReason string) bool {
 	return abortReason == ErrEndedForChange.Error() || abortReason == errEndedForDeparture.Error() ||
-		abortReason == errHaltEnded.Error()
+		abortReason == errHaltEnded.Error() || abortReason == errPostponedForChange.Error()
+}
+
+func (state *State) abortForChange() {
+	if len(state.CheckIns) > 0 {
+		state.abortRound(errPostponedForChange)
+		return
+	}
+	state.abortRound(ErrEndedForChange)
 }
 
 // getMaxArtifactBytes returns the size of a model or an aggregate of members, whichever is larger.

@@ -1,6 +1,8 @@
 package round
 
 import (
+	"time"
+
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
@@ -37,6 +39,9 @@ func (view StudyView) Summarize(hospital string) governance.StudySummary {
 	summary.Budget = view.Membership.Settings.GetBudget(view.SpentRho)
 	if summary.State == governance.StudyActive && view.Task.Number == 0 && view.Task.Digest != (wire.Digest{}) {
 		summary.State = governance.StudyWaiting
+	}
+	if due := view.Schedule.Due; view.Task.Number != 0 {
+		summary.DueUnixMillis = due.SinceUnixMillis + time.Duration(due.Delay).Milliseconds()
 	}
 	return summary
 }

@@ -76,6 +76,25 @@ func TestStudyThatIsDueFirstOpensEarly(t *testing.T) {
 	requireEqual(t, "the studies", fmt.Sprint(ledger.runRounds(time.Hour, noStudy)), "[2 2 1 2]")
 }
 
+func TestPostponedRoundKeepsItsDueTimeAndStatesItsCheckIns(t *testing.T) {
+	ledger := newLungLedger(t, newTimedSettings("20m"))
+	expectedDue := ledger.UnixMillis + (20 * time.Minute).Milliseconds()
+	ledger.advanceTime(time.Minute)
+	ledger.checkIn(func(workstation *membership.Workstation) uint32 {
+		if workstation.Hospital == "h0" {
+			return 10
+		}
+		return 0
+	})
+	ledger.applyChange(governance.Change{Kind: governance.SetQuota, Name: "h0", Quota: 9})
+	reason := ledger.result.AbortReason
+	requireText(t, "the abort reason", reason, "check-ins")
+	requireEqual(t, "HasEndedForChange", round.HasEndedForChange(reason), true)
+	requireEqual(t, "DueUnixMillis", ledger.getStudy(1).Summarize("h0").DueUnixMillis, expectedDue)
+	ledger.applyLeadChange(governance.Change{Kind: governance.PauseTraining, Study: 1})
+	requireEqual(t, "DueUnixMillis in a pause", ledger.getStudy(1).Summarize("h0").DueUnixMillis, 0)
+}
+
 func TestStudyZeroOpensInTimeForTheEndOfItsPeriod(t *testing.T) {
 	ledger := newLungLedger(t, newExactSettings())
 	ledger.applyChange(governance.Change{Kind: governance.SetSettings, Settings: values{"round_period": "10m"}})

@@ -53,7 +53,7 @@ for name in south east west; do fedledger study join liver --directory $name; do
 wait_until has_rounds lung 2
 
 # A hospital can review the trainer after the vote.
-fedledger study show lung --save-trainer joined.tar --directory east
+expect_output '^next round due +20' fedledger study show lung --save-trainer joined.tar --directory east
 cmp app.tar joined.tar
 expect_failure 'has not joined' fedledger study show lung --save-trainer joined.tar --directory west
 expect_failure 'no trainer' fedledger study show liver --save-trainer joined.tar --directory west
