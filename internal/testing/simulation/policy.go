@@ -80,7 +80,8 @@ func (current *participation) applyPolicy(actor *actor) bool {
 	}
 	actor.count("policy: rounds refused by workstations")
 	current.withdrawPromise()
-	if actor.random.IntN(3) == 0 {
+	// The ledger may hold a faulty hospital's acceptance whose signature its workstations reject.
+	if actor.random.IntN(3) == 0 && current.home.hospital.isHonest() {
 		actor.count("policy: check-ins against a refusal")
 		_, checkIn := current.makeCheckIn()
 		current.exchangeElsewhere(actor.world, func(opened *connection) {

@@ -32,7 +32,8 @@ func (validator *validator) runStudyOperator(actor *actor) {
 	operator := &studyOperator{actor: actor, machine: validator, isRestless: actor.random.IntN(3) == 0}
 	validator.runActions(actor, func(overview *governance.Overview) (*governance.Action, []byte) {
 		change, body := actor.findStudyChange()
-		vote := validator.selectVote(overview, change, governance.CreateStudy, governance.SetTerms, governance.EndStudy)
+		vote := validator.selectVote(overview, change,
+			governance.CreateStudy, governance.SetTerms, governance.EndStudy, governance.SetConfiguration)
 		if vote != nil && vote.Propose != nil {
 			return vote, body
 		}

@@ -136,6 +136,12 @@ func (world *world) findStudyChange() (change *governance.Change, body []byte) {
 			return &governance.Change{Kind: governance.EndStudy, Study: study.id}, nil
 		}
 	}
+	// If study 0 cannot train, a round that no other study waits for stays open until a check-in or a change.
+	current := history.getCurrentRound()
+	if len(history.studies) > 1 && history.studies[0].taskNumber == 0 && !current.hasDeadline &&
+		current.admittedAt == 0 && world.Elapsed > current.openedAt+maxTasklessTime {
+		return newConfigurationChange(0, delegatedKey, len(history.rounds)), nil
+	}
 	return nil, nil
 }
 
