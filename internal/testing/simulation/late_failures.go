@@ -24,7 +24,8 @@ func (world *world) recordHeartbeat(from, to *validator, header []byte) {
 	if err != nil || !to.hospital.isHonest() || !hasValidator(from) || !hasValidator(to) {
 		return
 	}
-	failures, pair := &world.lateFailures, [2]*validator{from, to}
+	// The receiver sees one key, so a busy twin followed by one that is out of service feigns a failure.
+	failures, pair := &world.lateFailures, [2]*validator{world.validatorsByKey[from.key.GetPublicKey()][0], to}
 	if failures.busyTimes == nil {
 		failures.busyTimes = map[[2]*validator]time.Duration{}
 	}
