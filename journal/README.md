@@ -163,6 +163,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 |---|---|
 | [Background reading: BFT ledgers, secure aggregation and their interaction](background-reading.md) | |
 | [Deterministic simulation](simulation.md) | |
+| [Simulating privacy policies and studies](simulating-studies.md) | |
 | [Testing the ledger](ledger-testing.md) | The lack of a CPU quota, by [flood-budgets.md](flood-budgets.md) |
 | [The independent promise check](promise-check.md) | The unexplained losses of credit, by [overload-after-outages.md](overload-after-outages.md) |
 | [Credit that was lost after outages](overload-after-outages.md) | |

@@ -67,9 +67,12 @@ Places to attack: step 1 with two mask layers; the trainer's arithmetic in step 
 | The same | 4 | 8 | 3 | At least 88 | 89.0, 88.2, 89.2 |
 | The demo's scans, 1,250 each, 144-24-1 perceptron | 4 | 8 | 3 | At least 86 | 86.5, 86.9, 87.5 |
 | The same | 60 | 1 | 3 | At least 89 | 90.5, 90.8, 90.6 |
+| The same, on real processes | 60 | 1 | 3 | At least 89 | 90.1, 91.7, 88.9 |
 | The same | 2,400 | 1 | 30 | At least 93.5 | 94.9, 94.7, 94.6 |
 
-The rows of 4 ran `fedledger demo` with real agents, `send_patient_steps` and φ = 1. The others ran the calibration, `EncodeNoisyUpdate` and `ApplyOptimizer` without masks or a ledger, with 5% dropouts and φ = 0.85.
+The rows of 4 ran `fedledger demo` with real agents, `send_patient_steps` and φ = 1. The row of 60 on real processes did too, with 10 validators, no dropouts and φ = 0.85.
+Its noise is 1.30 times central DP's, against 1.31 with 60 validators, whose rounds took 13 s on the 8 shared cores. A first run gave 88.7 with `fedavgm`'s default momentum of 0.5, by mistake.
+The others ran the calibration, `EncodeNoisyUpdate` and `ApplyOptimizer` without masks or a ledger, with 5% dropouts and φ = 0.85.
 At 60 workstations, 12 of 312 draws of dropouts failed the coverage rule and were drawn again. **On a ledger each would cost the agents a round of budget, and start 16 rounds with 1.37 times the noise.**
 At 2,400, 25 scans from a pool of 300,000 stood in for each workstation's 1,250.
 
@@ -93,11 +96,29 @@ Each figure is the median of rounds 2 to 8 in seconds. The policies alternated, 
 | 1 | 1.8, 3.6, 1.2, 1.2, 1.2, 1.1 | 1.4, 1.5, 1.3, 1.1, 1.2, 1.2 |
 | 2 | 2.4, 2.2, 2.5, 2.7, 2.8, 2.3 | 9.0, 2.5, 2.7, 2.9, 2.6, 2.3 |
 
-The medians differ by about 4% and 8%, against a target of at most 15%. The 9.0 and the 3.6 were consecutive runs, so other work probably shared the cores. No larger consortium was timed.
+The medians differ by about 4% and 8%, against a target of at most 15%. The 9.0 and the 3.6 were consecutive runs, so other work probably shared the cores.
+
+### On an Intel Xeon, with CPU time
+
+The same benchmark, at a load of 4: 6.7, 5.9 and 6.2 ns without noise; 26.3, 26.0 and 25.6 for a workstation; 25.1, 22.4 and 23.2 for patients. So the noise adds 17 to 20 ns, which is at its target of 20.
+The table's lookups take 10 of them and AES 4. Moving the tie's call out of the loop gained nothing, and selecting the alias by a mask cost about 5 ns.
+
+The rounds below had trainers that add a random step, and the real encoder. Each figure is the mean of rounds 3 to 8, or 3 to 5 with 16 workstations. CPU time is that of the 4 validators and all agents,
+without the trainers. The policies alternated on 8 shared cores, at loads of 4 to 78, and of 57 to 226 with 16 workstations.
+
+| Workstations, mask layers | Seconds | `exact` | Unit `workstation` | Unit `patient` | Means, against `exact` |
+|---|---|---|---|---|---|
+| 4, 1 | Wall | 1.12, 1.28, 1.45 | 1.14, 1.41, 1.47 | 1.22, 1.32, 1.40 | +4%, +2% |
+| | CPU | 3.54, 3.79, 3.89 | 3.78, 4.48, 4.37 | 4.02, 4.30, 4.12 | +13%, +11% |
+| 4, 2 | Wall | 2.08, 2.19, 1.90 | 2.09, 2.43, 2.01 | 2.08, 2.21, 2.11 | +6%, +4% |
+| | CPU | 10.49, 10.92, 9.59 | 10.44, 10.63, 10.75 | 10.89, 10.42, 10.80 | +3%, +4% |
+| 16, 1 | Wall | 4.53, 3.18, 3.13 | 4.11, 3.39, 4.03 | 3.53, 3.89, 6.10 | +6%, +25% |
+| | CPU | 8.21, 7.89, 8.18 | 9.99, 9.66, 11.30 | 9.67, 11.41, 12.59 | **+27%, +39%** |
+
+**With 16 workstations and one layer, the CPU time misses the 15%.** The excess is 0.14 to 0.20 s for each workstation, while each has at most 15 pair masks. Agents on their own machines would spend that in parallel, which was not measured.
 
 ## Not done
 
-- Only the auditor counts the releases without noise. The ledger, the dashboard and `model history` say that their epsilon excludes them, but not whether there were any.
-- The simulator checks the ledger's accountant with random integers. It has no agent's accountant, exhausted budget or restore of a quorum; unit tests and one script of real processes cover the first two, and a unit test imitates the third.
+- The ledger states its count of releases without noise in `round_open`. The dashboard and `model history` say that their epsilon excludes them, but not whether there were any.
+- [The simulator](simulating-studies.md) runs both accountants, but on random integers in place of the sampler's noise.
 - After uploads to aborted rounds, the agents stop before the ledger does. Its alert then comes fewer than 10 rounds before the end, or not at all.
-- The auditor requires an applied proposal before each change of the budget's terms, but does not compare them with that proposal. It does not check the coverage rule.
