@@ -30,7 +30,7 @@ A fixed limit of 64 is no fix: 400 workstations with 10 Mbit/s each would need 1
 | Part | Rule |
 |---|---|
 | Limit | Twice the total rate over the *reference*, which is an upload's rate while at most 64 run. So it doubles on separate links, and stays at 128 on a shared one. An upload below an eighth of the reference takes no slot |
-| Congestion | Once an eighth of the uploads have stalled for 1 s, the minimum is 12 and the limit about 24 |
+| Congestion | Once an eighth of the uploads have stalled for 1 s, the reference is a twelfth of the total rate, so about 24 run. Uploads of 24 workstations always may |
 | Backoff | On such a link, while colleagues are queued, the gateway closes the connection of an upload that has stalled for 4 s. The workstation repeats it |
 | Failover | A heartbeat states that the gateway has read any upload. Until the phase ends, that keeps an incomplete upload at an own gateway |
 
@@ -49,6 +49,7 @@ The 383 updates of 10 MB need 30.7 s on the link, and the deadline is 25 s. All 
 | The reference is raised at the congestion | 32.1 | 1 | 1 |
 | Closing the connections in backoff, three runs | 31.6, 31.9, 32.5 | 5 to 16 | None |
 | **With the final rule for growth, three runs** | **32.5, 32.1, 33.1** | 5 to 9 | None |
+| And with at least 24 workstations, two runs | 32.8, 34.2 | 9, 10 | None |
 
 | Other links | 7310012c | Now |
 |---|---|---|
@@ -64,6 +65,8 @@ So separate slow links pay 2 to 3 s for the first samples. In the test's model, 
 - **That a full link means that all finish.** With 16 to 24 uploads, one connection of the first wave still stalled for 30 s, and lost its credit.
 - **That an upload's rate shows competition.** The first rule grew only while the mean rate stayed within a sixth of its best. Real TCP is noisier, and the slow links took 41 s.
 - **That an MTU of 1,500 avoids the fault.** There the failover at three quarters of the phase did the damage.
+- **That a minimum of 12 is safe.** The bounds cover 16 faulty workstations, which could feign a congestion and then trickle in every slot. `TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink` shows that.
+  More than 23 can still do so, and delay their own hospital.
 - Probing again at 80% of the peak rate instead of 50% did not help mixed links, and let noise start all 400 in the model.
 
 `ten-times` with its workstations behind 1 Gbit/s cannot take less than 61 s.

@@ -18,7 +18,7 @@ type steppedUploads struct {
 	sendByteFunctions []func() (struct{}, bool)
 }
 
-func requestOwnUploads(t *testing.T, workstationCount int) (*nodetest.Cluster, *steppedUploads) {
+func checkInLargeHospital(t *testing.T, workstationCount int) (*nodetest.Cluster, []*nodetest.Workstation) {
 	cluster := nodetest.NewCluster(t, 4, workstationCount, useLongPhase, func(settings *membership.Settings) {
 		settings.MinSurvivorFraction = 0.01
 	})
@@ -26,8 +26,18 @@ func requestOwnUploads(t *testing.T, workstationCount int) (*nodetest.Cluster, *
 		cluster.Workstations[3*workstationCount])
 	cluster.CheckIn(members...)
 	cluster.Mask(members[0])
+	return cluster, members[:workstationCount]
+}
+
+func requestOwnUploads(t *testing.T, workstationCount int) (*nodetest.Cluster, *steppedUploads) {
+	cluster, members := checkInLargeHospital(t, workstationCount)
 	started := &steppedUploads{}
-	for _, own := range members[:workstationCount] {
+	started.requestUploads(t, members)
+	return cluster, started
+}
+
+func (started *steppedUploads) requestUploads(t *testing.T, workstations []*nodetest.Workstation) {
+	for _, own := range workstations {
 		session := own.Home.Node.OpenSession(own.Key.GetPublicKey())
 		request := protocol.Request{Operation: protocol.BeginUpload, Round: 1}
 		session.HandleRequest(&request, func(reply *protocol.Response) {
@@ -43,7 +53,6 @@ func requestOwnUploads(t *testing.T, workstationCount int) (*nodetest.Cluster, *
 			started.uploads = append(started.uploads, session.GetUpload())
 		})
 	}
-	return cluster, started
 }
 
 // The uploads share one link, so further ones add no throughput. Hundreds of TCP connections on it lose so many packets
@@ -84,5 +93,29 @@ func TestCongestedLinkGetsNoFurtherUploadAndRestartsTheStalledOnes(t *testing.T)
 		if actual, expected := upload.NeedsNewConnection(), index >= advancingCount; actual != expected {
 			t.Errorf("NeedsNewConnection of upload %d is %t, expected %t", index, actual, expected)
 		}
+	}
+}
+
+// The bounds cover 16 faulty workstations of a hospital. They can feign a congestion, and each can hold two uploads.
+func TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink(t *testing.T) {
+	const faultyCount, stepInterval = 16, 200 * time.Millisecond
+	cluster, members := checkInLargeHospital(t, faultyCount+4)
+	started := &steppedUploads{}
+	started.requestUploads(t, slices.Concat(members[:faultyCount], members[:faultyCount]))
+	sendBytes := func(uploadCount int, duration time.Duration) {
+		for range duration / stepInterval {
+			cluster.RunFor(stepInterval)
+			for _, sendByte := range started.sendByteFunctions[:uploadCount] {
+				sendByte()
+			}
+		}
+	}
+	sendBytes(2*faultyCount, 2*time.Second)
+	sendBytes(faultyCount+faultyCount/2, 2*time.Second)
+	sendBytes(2*faultyCount, 2*time.Second)
+	started.requestUploads(t, members[faultyCount:faultyCount+1])
+	sendBytes(2*faultyCount, stepInterval)
+	if uploadCount := len(started.uploads); uploadCount != 2*faultyCount+1 {
+		t.Errorf("%d uploads have started, expected the %d faulty ones and the colleague's", uploadCount, 2*faultyCount)
 	}
 }

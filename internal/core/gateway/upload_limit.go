@@ -32,6 +32,8 @@ type uploadLimit struct {
 	// activeCount uploads were running at countedAt, of which stalledCount received nothing and slowCount little.
 	activeCount, stalledCount, slowCount int
 	countedAt                            time.Time
+	// workstations is the set of their senders.
+	workstations map[uint32]bool
 	// totalRates and uploadRates hold the latest samples in bytes a second, of all uploads and of the average one.
 	totalRates, uploadRates [rateSampleCount]float64
 	sampleCount             int
@@ -50,11 +52,15 @@ func (limit *uploadLimit) getMinCount() int {
 }
 
 func (limit *uploadLimit) hasRoom() bool {
-	return limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount)
+	// The 16 faulty workstations that the bounds cover can feign a congestion, and must then leave slots for the others.
+	const minWorkstationCount = uploadLimitGain * congestedUploadCount
+	return len(limit.workstations) < minWorkstationCount ||
+		limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount)
 }
 
-// countUpload takes a running upload that has received sizeBytes in age.
-func (limit *uploadLimit) countUpload(sizeBytes int64, age time.Duration, isStalled bool) {
+// countUpload takes a running upload of workstation that has received sizeBytes in age.
+func (limit *uploadLimit) countUpload(workstation uint32, sizeBytes int64, age time.Duration, isStalled bool) {
+	limit.workstations[workstation] = true
 	isSlow := age > limit.sampleInterval && slowUploadDivisor*float64(sizeBytes) < limit.referenceRate*age.Seconds()
 	limit.activeCount++
 	if isStalled {
@@ -88,6 +94,7 @@ func (limit *uploadLimit) update(now time.Time) {
 	limit.activeCount = 0
 	limit.stalledCount = 0
 	limit.slowCount = 0
+	limit.workstations = map[uint32]bool{}
 	elapsed := now.Sub(limit.sampledAt)
 	if limit.uploadTime == 0 || elapsed < limit.sampleInterval {
 		return

@@ -37,8 +37,9 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 		}
 		limit.update(time.Unix(0, 0).Add(elapsed))
 		newCount, offeredRate := 0, 0.0
-		for _, running := range active {
-			limit.countUpload(int64((updateSize-running.missingSize)*1e6), elapsed-running.startedAt, linkRate == 0)
+		for index, running := range active {
+			receivedBytes := int64((updateSize - running.missingSize) * 1e6)
+			limit.countUpload(uint32(index), receivedBytes, elapsed-running.startedAt, linkRate == 0)
 			if elapsed-running.startedAt < time.Second {
 				newCount++
 			}
@@ -48,7 +49,7 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 			queued[0].startedAt = elapsed
 			active = append(active, queued[0])
 			queued = queued[1:]
-			limit.countUpload(0, 0, false)
+			limit.countUpload(uint32(len(active)), 0, 0, false)
 		}
 		maxActiveCount = max(maxActiveCount, len(active))
 		for _, running := range active {

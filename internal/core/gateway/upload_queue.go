@@ -83,7 +83,8 @@ func (gateway *Gateway) startQueuedUploads() {
 		}
 		if !isRemote && submission.state == submissionUploading {
 			upload := submission.upload
-			own.countUpload(upload.receivedBytes.Load(), now.Sub(upload.startedAt), upload.isStalled(now))
+			own.countUpload(submission.workstation, upload.receivedBytes.Load(), now.Sub(upload.startedAt),
+				upload.isStalled(now))
 			if own.isBackingOff(upload, now) && gateway.canAwaitRepeatedUpload(submission) {
 				upload.needsNewConnection.Store(true)
 			}
