@@ -69,6 +69,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Repeated rounds, and public clipping](repeated-rounds.md) | |
 | [F32 moments over many decades lose their small entries](bug-f32-moments-lose-small-entries.md) | Fixed for 16,384 elements, by [units-and-digits.md](units-and-digits.md#digits) |
 | [Units that follow the roster, and digits for small tensors](units-and-digits.md) | |
+| [Queries: one layout, exact sums, noise and small cells](queries.md) | |
 | [Two coordinates in one field element](packing.md) | |
 | [A model's trial of exact averaging](trial-of-exact-averaging.md) | Two known issues |
 | [Two things that validators cannot check](variances-and-update-digests.md) | |

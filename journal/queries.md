@@ -1,0 +1,67 @@
+# Queries
+
+## Problem
+
+The ledger added integers exactly, but every tensor was a clipped, weighted mean of differences. Workarounds gave a mean age of 0.34, and 1.7 patients of 1,600.
+
+## One layout
+
+| Option | Result |
+|---|---|
+| Python implements each kind of question | Rejected on paper: two layouts that can drift apart |
+| Go compiles the questions to tables of axes and products, and the trainer only sums those | Chosen. The trainer names no statistic. `query.Decode` compiles again and requires the same bytes, and both languages' tests read one golden file |
+
+The ledger does not read a definition, so a proposer could pair it with a manifest whose bounds are too low for the noise. `study join` refuses that.
+
+Bins use the unrounded value, or a score of 0.4996 would pass a threshold of 0.5. Edges take the column's float type, because 0.7 in float32 is below 0.7 in float64.
+The CSV reader of pandas fills a short row with missing values, so the file goes through Arrow's. A line of only delimiters would have counted as a patient.
+
+## Exact sums
+
+The plan was a unit of 1, with digits once a total can exceed 2²⁶. A total's size depends on the roster, and the update's length must be known before it.
+So every element has digits of 3 bits, as many as its bound needs: 9 for a count and up to 21 for a square. With at most 2¹⁹ integers, 1,024 members fit one
+batch of the norm proof, and no budget depends on the roster or a weight. The price is 36 bytes for a count. The carries are random, as in
+[units-and-digits.md](units-and-digits.md#digits). A total beyond 64 bits is marked, and the reader refuses it.
+A variance is computed in big integers, because float64 cancels if the values are far from the column's center.
+
+## Noise
+
+A row changes one element of each of T tensors by at most the tensor's bound. The encoder divides by bound·√T, so the row's norm is at most 1, and the trainer
+sends the same integers under both policies. Subtracting the center of a column halves the bound of a sum, and quarters that of a square.
+
+The patient mechanism weights by the sample count, which is public and which the ledger caps. That would publish each site's number of rows, bias the total and earn
+credit. Every workstation has the weight 1 instead, which stands for `max_rows` rows in the budgets. The round writes the noise's deviation into the result, so an offline reader needs no roster.
+
+Intervals are percentiles of 999 replicates, each with the noise added again. Cells are not clamped before a statistic, which would bias it. With 20,000 rows, a deviation of 24
+and 100 trials, 32 kinds of statistics had a coverage of 0.933 to 0.980. Quantiles, median survival and AUROC had 1.000, because their intervals also cover the bins.
+The log-rank test adds the simulated covariance of the noise to its own. It rejected 3 of 200 true null hypotheses at 5%, so it is conservative. Pearson's test is omitted under noise.
+
+## Small cells
+
+| Option | Result |
+|---|---|
+| Blank the small cell and a second one | Rejected on paper. Another question's total or mean gives it back, and the joint table of two questions is unknown |
+| Blank each table that has a small cell | Rejected on paper. Every curve and most histograms have one |
+| Round counts to the nearest 5 | Rejected on paper. 13, 13 and 1 show as 15, 15 and a total of 25, which only 1 fits |
+| Bands that start at multiples of 10, and means rounded by what 10 rows can move them | Chosen, once any count is small |
+
+In 10 cohorts with all totals and means around a group of 3 patients aged 70, the export also fitted 3 to 9 group sizes, and a range of at least 15 years. That is a test, not a proof.
+The first version of that test required that a neighbouring count and an age 10 years away fit too. 9 of 40 cohorts failed it at the edge of a rounding step, and it was replaced by the search over all sizes and ages.
+
+A survival curve computed from banded counts was wrong twice. Bands rounded down gave a curve up to 0.12 too high, and curves from the bands' limits did not bound the true one.
+The export now rounds the true curve.
+
+## Measurements
+
+All are from one shared machine with 32 cores, at load averages of 200 to 420.
+
+| Case | Time |
+|---|---|
+| `BenchmarkQuery`: 60 validators, 2,400 workstations, 3 million rows and all nine kinds. From the start of the last upload to the printed, correct answer. On 8 cores | 9.0 s, after uploads that took 80 s |
+| The same on all cores, at the load 417 | 13.6 s, after uploads that took 7.5 s |
+| Reading and summing 3 million rows of 11 columns: Parquet | 1.6 s |
+| CSV of 125 MB, parsing each cell | 10.3 and 13.0 s, in 1.9 GB |
+| CSV, parsing each distinct text | 6.1 and 6.2 s, in 1.1 GB |
+
+The target of 10 s was met in one of the two runs. A run of three queries on one ledger timed out: on a ledger whose study 0 is idle, a query can wait for its whole `training_time`,
+although all its workstations are ready. No run had an idle machine.
