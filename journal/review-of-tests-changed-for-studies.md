@@ -16,6 +16,7 @@ eight older changes. Of the scenario runner and `promisecheck` it read the resul
 | The simulator lets a query with noise end without a release | As strict: only after a roster, and then it forbids any further round | |
 | A query's golden manifest and the Python tests of its sums have a salt tensor | As strict: the sums are unchanged | |
 | The validator's test of metric names skips those of studies | As strict: a test of the dashboard compares those in both directions | |
+| The simulator follows the heartbeats of twins by their key | Looser, and right: a validator cannot tell twins apart, and the documented bound allows a feigned failure one restart | |
 | Mutations follow moved code | The same bugs | |
 | All others | New signatures, or added cases | |
 

@@ -1,6 +1,7 @@
 """Faults that outlast a run of `run_trainer` cost at most one round; `fedledger` must be on PATH."""
 
 import json
+import signal
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -12,9 +13,10 @@ import fedledger
 from founded_consortium import found_consortium, start_process
 
 TRAINER_SCRIPT = """
-import os, signal, sys, time
+import faulthandler, os, signal, sys, time
 import fedledger
 
+faulthandler.enable()
 sys.path.insert(0, os.getcwd())
 is_broken = False
 
@@ -79,16 +81,21 @@ def test_lasting_faults_cost_at_most_one_round(tmp_path: Path, monkeypatch: pyte
     fedledger.save_model({"head": np.zeros(3)}, tmp_path / "model")
     actual = {}
     with found_consortium(tmp_path / "model", len(expected), "submit_timeout=10s") as directories, ExitStack() as stack:
-        agents = []
+        agents, trainers = [], []
         for directory, statements in zip(directories, expected, strict=True):
             command = ["fedledger", "workstation", "run", "--directory", str(directory), "--last-round", "3"]
             agents.append(stack.enter_context(start_process(*command)))
             Path(directory.name).symlink_to(directory)
-            stack.enter_context(start_process(sys.executable, "-c", TRAINER_SCRIPT, directory.name, *statements))
-        for agent, directory, statements in zip(agents, directories, expected, strict=True):
+            command = [sys.executable, "-c", TRAINER_SCRIPT, directory.name, *statements]
+            trainers.append(stack.enter_context(start_process(*command)))
+        for agent, trainer, directory, statements in zip(agents, trainers, directories, expected, strict=True):
             assert agent.wait(timeout=120) == 0
             records = [json.loads((directory / f"rounds/{number:09}.json").read_text()) for number in (1, 2, 3)]
             actual[statements] = {record["round"]: record["outcome"] for record in records if "receipt" not in record}
+            if actual[statements] != expected[statements]:
+                print(statements, records, "exit status:", trainer.poll())
+                trainer.send_signal(signal.SIGABRT)  # faulthandler prints the stacks of a trainer that hangs.
+                trainer.wait(timeout=10)
     assert actual == expected
 
 
