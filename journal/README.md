@@ -17,6 +17,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Keeping curve25519-voi](signature-library.md) | |
 | [Execution that no Go release can change](toolchain-independence.md) | |
 | [The upgrade from protocols 1 and 2](upgrade-path.md) | The separate copy of the governance edits, by [product-size.md](product-size.md) |
+| [The rules of earlier protocols in live code](frozen-protocols.md) | |
 | [The ordered halt](ordered-halt.md) | |
 | [The upgrade from protocol 3](protocol-4.md) | |
 | [A wrong agreed time](wrong-agreed-time.md) | |

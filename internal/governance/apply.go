@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,35 @@ func cloneMembership(members *membership.Membership) *membership.Membership {
 	clone.Workstations = slices.Clone(members.Workstations)
 	clone.Auditors = slices.Clone(members.Auditors)
 	return &clone
+}
+
+// applyChange returns a valid copy of members with change. It refuses what only an earlier protocol accepted, because
+// a proposal of that protocol may still be open.
+func (executor *Executor) applyChange(
+	members *membership.Membership, change *Change,
+) (*membership.Membership, error) {
+	var err error
+	switch {
+	case executor.isProtocol3:
+		return change.applyTo(members)
+	case change.IsForOtherStudy():
+		return executor.applyStudyChange(members, change)
+	case change.hasRequest():
+		err = change.verifyRequest()
+	case change.Kind == SetSettings:
+		// The copy gets the default momentum of a new optimizer, which applyTo then keeps.
+		members = new(*members)
+		err = members.Settings.UpdateExplicitly(change.Settings)
+	}
+	if err != nil {
+		return nil, err
+	}
+	changed, err := executor.attachLargeManifest(change).applyTo(members)
+	if err == nil {
+		err = cmp.Or(changed.CheckQuotaLimit(members), changed.CheckPrecision(members),
+			checkStudiesAfter(change, members, changed))
+	}
+	return changed, err
 }
 
 // applyTo returns a valid copy of current with change.

@@ -208,7 +208,7 @@ func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint
 		if other.Outcome == "" && bytes.Equal(wire.Encode(other.Motion), encoding) {
 			return other.ID, nil, nil
 		}
-		if executor.isBlocking(other) && other.Change.CarriesManifest() && motion.Change.CarriesManifest() {
+		if executor.isBlockingProposal(other) && other.Change.CarriesManifest() && motion.Change.CarriesManifest() {
 			return 0, nil, fmt.Errorf("hospital %q has the open proposal %d for a model, and may have only one",
 				proposer, other.ID)
 		}

@@ -28,7 +28,7 @@ func (executor *Executor) carryLargeManifest(transition *Transition) {
 // attachLargeManifest returns change, or a copy with the founding manifest if change is a rollback to that manifest.
 func (executor *Executor) attachLargeManifest(change *Change) *Change {
 	manifest := cmp.Or(executor.state.LargeManifest, executor.foundingManifest)
-	if manifest == nil || executor.isProtocol3 || change.Kind != RollBack || change.Manifest != nil ||
+	if manifest == nil || change.Kind != RollBack || change.Manifest != nil ||
 		wire.HashBytes(wire.Encode(manifest)) != change.ManifestDigest {
 		return change
 	}

@@ -31,7 +31,7 @@ func (executor *Executor) checkPinProposal(proposer string, change *Change) erro
 		return fmt.Errorf("model %v is not retained; 'fedledger model list' shows those that are", change.Model)
 	}
 	for _, other := range executor.state.Open {
-		if other.Proposer == proposer && other.Change.Kind == PinModel && executor.isBlocking(other) {
+		if other.Proposer == proposer && other.Change.Kind == PinModel && executor.isBlockingProposal(other) {
 			return fmt.Errorf("hospital %q has the open proposal %d for a pin, and may have only one",
 				proposer, other.ID)
 		}

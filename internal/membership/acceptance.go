@@ -166,14 +166,6 @@ func (membership *Membership) RecordFormerPolicies(previous *Membership) {
 	}
 }
 
-// UpgradePrivacy replaces noise_ratio by a policy. previous holds the settings of the last round before the upgrade,
-// which differ if a vote against the noise was applied at the end of that round.
-func (membership *Membership) UpgradePrivacy(previous *Settings) {
-	membership.Settings.Privacy = membership.Settings.GetPrivacy()
-	membership.Settings.NoiseRatio = nil
-	membership.CarryAcceptances(previous.GetPolicy())
-}
-
 // ListRefusingHospitals returns the hospitals that have not accepted the policy.
 func (membership *Membership) ListRefusingHospitals() (names []string) {
 	policy := membership.Settings.GetPolicy()

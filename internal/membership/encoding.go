@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	defaultNoiseRatio      = 0.5
 	maxNoiseRatio          = 16
 	defaultStatisticsLimit = 0.25
 	minStatisticsLimit     = 1e-3
@@ -44,14 +43,6 @@ func (settings *Settings) GetWeightCapRatio() int {
 
 func (settings *Settings) getStatisticsLimit() float64 {
 	return cmp.Or(settings.StatisticsLimit, defaultStatisticsLimit)
-}
-
-// GetLegacyNoiseRatio returns the noise_ratio of protocols 1 to 4.
-func (settings *Settings) GetLegacyNoiseRatio() float64 {
-	if !settings.isBeforePrivacyPolicies() {
-		return 0
-	}
-	return *cmp.Or(settings.NoiseRatio, new(defaultNoiseRatio))
 }
 
 // ValidateEncoding is the part of Validate that GetEncoding needs, apart from the metrics.

@@ -55,9 +55,6 @@ func (privacy Privacy) CheckIsChoice() error {
 	}
 }
 
-// isBeforePrivacyPolicies reports that settings are those of protocols 1 to 4.
-func (settings *Settings) isBeforePrivacyPolicies() bool { return settings.Privacy == "" }
-
 // GetPrivacy returns the policy or, for the settings of protocols 1 to 4, the one that the upgrade gives them.
 func (settings *Settings) GetPrivacy() Privacy {
 	switch {

@@ -12,6 +12,8 @@ import (
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
+const defaultRemoteBatchLimit = 12
+
 // Settings are the parameters that all validators must agree on.
 type Settings struct {
 	// RoundPeriod aligns the end of uploads with the wall clock. With 0, rounds run back to back.

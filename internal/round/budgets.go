@@ -11,9 +11,6 @@ import (
 	"tavora.example/fedledger/internal/secagg/mask"
 )
 
-// legacyMaxBatchBudget is layerproof.MaxBatchBudget in protocols 3 and 4.
-const legacyMaxBatchBudget = 7_908_855
-
 // assignBudgets completes a roster that has its members, their weights and its mask layers.
 func (roster *Roster) assignBudgets(context *Context) {
 	study := context.Study

@@ -80,8 +80,7 @@ func (state *State) decideBatch(batch *Batch) {
 	case state.verdicts[batch.Digest] != VerdictPending:
 		return
 	case GetBatchStatus(state, batch.Digest, commitment) == BatchUnacceptable,
-		state.hasCreditedMember(commitment),
-		state.exceedsLegacyRemoteChains(commitment):
+		state.hasCreditedMember(commitment):
 		state.setBatchVerdict(batch, VerdictRejected)
 	case commitment.Parent != getHeadDigest(state, commitment):
 		// The batch waits for its parent, so that a leader gains nothing by ordering the two in reverse.
@@ -106,24 +105,4 @@ func (state *State) extendChain(batch *Batch) {
 	state.Heads = slices.DeleteFunc(state.Heads, func(head *Batch) bool { return head.Digest == parent })
 	state.Heads = append(state.Heads, batch)
 	state.creditMembers(&batch.Certificate.Manifest)
-}
-
-// exceedsLegacyRemoteChains reports whether commitment would start one remote chain too many under the rule before
-// protocol 5: one chain for each remote hospital, and at most two, or one beside a standby. Validators now acknowledge
-// only identity.RemoteHospitals, whose single chain always passes.
-func (state *State) exceedsLegacyRemoteChains(commitment *protocol.BatchCommitment) bool {
-	ownHospital := commitment.Gateway.GetHospital()
-	if commitment.HasParent() || commitment.Hospital == ownHospital {
-		return false
-	}
-	freeCount := 2
-	if state.Membership.Hospitals[ownHospital].Standby.IsEnrolled() {
-		freeCount--
-	}
-	for _, head := range state.Heads {
-		if other := head.GetCommitment(); other.Gateway == commitment.Gateway && other.Hospital != ownHospital {
-			freeCount--
-		}
-	}
-	return freeCount <= 0
 }

@@ -40,10 +40,6 @@ func TestLedgerAcceptsOnlyAChildOfTheHead(t *testing.T) {
 		"rejected parent": {
 			[]batch{{1, 0, 0, 0, accepted}, {0, 0, 0, 0, rejected}, {0, 0, 1, 2, rejected}}, []int{2, 0, 1}, []int{0},
 		},
-		"three remote hospitals": {
-			[]batch{{0, 1, 1, 0, accepted}, {0, 2, 2, 0, accepted}, {0, 3, 3, 0, rejected}, {0, 0, 0, 0, accepted}},
-			[]int{0, 1, 2, 3}, []int{0, 1, 3},
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state := newFixtureInPhase(protocol.PhaseSubmit)
@@ -78,16 +74,5 @@ func TestLedgerAcceptsOnlyAChildOfTheHead(t *testing.T) {
 					heads, state.CountCredits(), len(state.Batches), test.expectedHeads)
 			}
 		})
-	}
-}
-
-func TestStandbyTakesOneRemoteChainOfItsValidator(t *testing.T) {
-	state := newFixtureInPhase(protocol.PhaseSubmit)
-	state.Membership.Hospitals[0].Standby.Key = identity.PublicKey{1}
-	for workstation := range 4 {
-		state.execute(state.newBatch(workstation)) // Each is of gateway 0.
-	}
-	if count := state.CountCredits(); count != 2 {
-		t.Errorf("%d batches are accepted, expected those of the own and of one remote hospital", count)
 	}
 }

@@ -116,7 +116,7 @@ func (state *State) chargeBudget(next *StudyState) {
 	if budget := state.GetBudget(); budget != nil {
 		next.SpentRho = budget.SpentRho
 	}
-	if mayHaveReleased(state.Result) && !state.Snapshot.IsBeforeProtocol5() {
+	if mayHaveReleased(state.Result) {
 		next.ReleaseCount++
 		if !state.Study.Settings.IsDifferential() {
 			next.NoiselessReleaseCount++

@@ -3,10 +3,16 @@ package round
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 )
+
+// legacyMaxBatchBudget is layerproof.MaxBatchBudget in protocols 3 and 4.
+const legacyMaxBatchBudget = 7_908_855
 
 // IsProtocol3 selects the earlier form of each rule that protocol 4 has changed.
 func (snapshot *Snapshot) IsProtocol3() bool { return snapshot.Version == 3 }
@@ -14,31 +20,130 @@ func (snapshot *Snapshot) IsProtocol3() bool { return snapshot.Version == 3 }
 // IsBeforeProtocol5 selects the earlier form of each rule that protocol 5 has changed.
 func (snapshot *Snapshot) IsBeforeProtocol5() bool { return snapshot.Version < 5 }
 
-// GetFirstProtocol4Round returns the first round of protocol 4 or later or, before that upgrade, the current round.
-func (snapshot *Snapshot) GetFirstProtocol4Round() uint64 {
-	return cmp.Or(snapshot.FirstProtocol4Round, snapshot.Domain.Round)
+// earlierRound executes a round that protocol 3 or 4 opened, up to the first block with a payload of a later version.
+// It runs the current rules, and filters their input and output wherever that gives the earlier result.
+type earlierRound struct {
+	state *State
+	// noticeLevels holds those of each author's first dropout notice.
+	noticeLevels map[identity.ValidatorIndex]model.NormLevels
 }
 
-// earlierRound executes a round that protocol 3 or 4 opened, up to the first block with a payload of a later version.
-type earlierRound struct{ state *State }
+func newEarlierRound(snapshot *Snapshot) earlierRound {
+	state, _ := newState(snapshot)
+	if snapshot.IsProtocol3() {
+		state.Governance.UseProtocol3Rules()
+	}
+	return earlierRound{state, map[identity.ValidatorIndex]model.NormLevels{}}
+}
 
 func (round earlierRound) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]byte, next *Snapshot) {
+	state := round.state
+	state.newEntries = nil
 	// Each version votes only for its own payload kinds and any two quorums share an honest validator, so all blocks
 	// that one version certified precede the first payload of a later one.
-	if version := protocol.FindLatestVersion(block.Payloads); version > round.state.Snapshot.Version {
+	if version := protocol.FindLatestVersion(block.Payloads); version > state.Snapshot.Version {
 		next = round.upgradeProtocol(block, version)
-		return round.state.newEntries, next
+		return state.newEntries, next
 	}
-	converted := *block
-	converted.Payloads = nil
 	for _, payload := range block.Payloads {
-		if payload.Kind.GetVersion() == round.state.Snapshot.Version {
+		if payload.Kind.GetVersion() == state.Snapshot.Version && state.acceptsPayload(payload) {
 			current := *payload
 			current.Kind = payload.Kind.GetCurrentKind()
-			converted.Payloads = append(converted.Payloads, &current)
+			round.executePayload(&current)
 		}
 	}
-	return round.state.ExecuteBlock(&converted)
+	if state.Result != nil {
+		next = round.buildNextSnapshot(block, state.Snapshot.Version)
+	}
+	return state.newEntries, next
+}
+
+func (round earlierRound) executePayload(payload *protocol.Payload) {
+	state := round.state
+	isProtocol3 := state.Snapshot.IsProtocol3()
+	isSubmitting := state.Phase == protocol.PhaseSubmit
+	switch kind := payload.Kind; {
+	case kind == protocol.PayloadFailureNotice && isSubmitting && isProtocol3:
+	case kind == protocol.PayloadBatch && isSubmitting && round.exceedsRemoteChains(payload):
+	case kind == protocol.PayloadGovernance && isProtocol3:
+		state.executeGovernance(payload) // Members had no quota to charge.
+	case kind == protocol.PayloadDropoutNotice && isSubmitting:
+		if !state.HasNoticeOf(payload.Author, kind) {
+			round.noticeLevels[payload.Author] = decodeValidated[protocol.Notice](payload).NormLevels
+		}
+		// No earlier batch has levels, so the current rule repeats no round.
+		state.executePayload(payload)
+		if state.Phase == protocol.PhaseRecovery {
+			state.nextNormLevels = state.Study.Manifest.BuildNormLevels(round.adaptLevel)
+		}
+	default:
+		state.executePayload(payload)
+	}
+}
+
+// exceedsRemoteChains reports whether the batch in payload would start one remote chain too many. A gateway had one for
+// each remote hospital, and at most two, or one beside a standby. The result never returns to false.
+func (round earlierRound) exceedsRemoteChains(payload *protocol.Payload) bool {
+	commitment := &decodeValidated[protocol.BatchCertificate](payload).Manifest.Commitment
+	ownHospital := commitment.Gateway.GetHospital()
+	if commitment.HasParent() || commitment.Hospital == ownHospital {
+		return false
+	}
+	freeCount := 2
+	if round.state.Membership.Hospitals[ownHospital].Standby.IsEnrolled() {
+		freeCount--
+	}
+	for _, head := range round.state.Heads {
+		if other := head.GetCommitment(); other.Gateway == commitment.Gateway && other.Hospital != ownHospital {
+			freeCount--
+		}
+	}
+	return freeCount <= 0
+}
+
+// adaptLevel returns the next level of a tensor, which stayed anywhere between the (f+1)th smallest and largest report.
+func (round earlierRound) adaptLevel(tensorIndex int) model.NormLevel {
+	current := round.state.StudyState.NormLevels.GetLevel(tensorIndex)
+	threshold := round.state.Membership.GetCollusionLimit() + 1
+	var levels []model.NormLevel
+	for _, reported := range round.noticeLevels {
+		if level := reported.GetLevel(tensorIndex); level != 0 {
+			levels = append(levels, level)
+		}
+	}
+	if len(levels) < threshold {
+		return current
+	}
+	slices.Sort(levels)
+	low, high := levels[threshold-1], levels[len(levels)-threshold]
+	target := cmp.Or(current, model.UnitNormLevel)
+	if high <= target {
+		target = min(low, target)
+	} else if low >= target {
+		target = high
+	}
+	return levelRule{threshold: 1, maxIncrease: 1, maxDecrease: 1}.adaptLevel(current, []model.NormLevel{target})
+}
+
+// buildNextSnapshot clears the fields that the round's protocol did not have.
+func (round earlierRound) buildNextSnapshot(block *protocol.FinalizedBlock, version int) *Snapshot {
+	state := round.state
+	subject := state.nextSubject
+	if state.Snapshot.IsProtocol3() {
+		state.nextSubject = nil // An investigation deferred no departure.
+	}
+	next := state.buildNextSnapshot(block, version)
+	next.Investigation = subject
+	next.Steps = nil
+	next.ReleaseCount = 0
+	next.NoiselessReleaseCount = 0
+	if state.Snapshot.IsProtocol3() {
+		next.FirstProtocol4Round = 0
+		for index := range next.Models {
+			next.Models[index].EndRound = 0
+		}
+	}
+	return next
 }
 
 // upgradeProtocol returns the snapshot from which the rules of version start. Validators delete all shares of an
@@ -58,7 +163,7 @@ func (round earlierRound) upgradeProtocol(block *protocol.FinalizedBlock, versio
 		state.abortRound(ErrEndedForChange)
 	}
 	if state.Result != nil {
-		next = state.buildNextSnapshot(block, version)
+		next = round.buildNextSnapshot(block, version)
 	} else {
 		next = round.buildReopenedSnapshot(block)
 		next.Version = version

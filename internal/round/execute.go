@@ -27,7 +27,7 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 		return state.migrateBlock(block)
 	}
 	for _, payload := range block.Payloads {
-		if payload.Epoch == state.Domain.Epoch && payload.Round == state.Domain.Round && state.Result == nil {
+		if state.acceptsPayload(payload) {
 			state.executePayload(payload)
 		}
 	}
@@ -36,6 +36,10 @@ func (state *State) ExecuteBlock(block *protocol.FinalizedBlock) (entries [][]by
 	}
 	entries, state.newEntries = state.newEntries, nil
 	return entries, next
+}
+
+func (state *State) acceptsPayload(payload *protocol.Payload) bool {
+	return payload.Epoch == state.Domain.Epoch && payload.Round == state.Domain.Round && state.Result == nil
 }
 
 func (state *State) executePayload(payload *protocol.Payload) {
@@ -64,12 +68,10 @@ func (state *State) executePayload(payload *protocol.Payload) {
 	case payload.Kind == protocol.PayloadBatch && phase == protocol.PhaseSubmit:
 		state.creditBatch(decodeValidated[protocol.BatchCertificate](payload))
 	case payload.Kind == protocol.PayloadDropoutNotice && phase == protocol.PhaseSubmit:
-		state.recordNoticeReport(payload)
 		if state.countNotice(payload) {
 			state.closeUploads()
 		}
-	case payload.Kind == protocol.PayloadFailureNotice && phase == protocol.PhaseSubmit &&
-		!state.Snapshot.IsProtocol3():
+	case payload.Kind == protocol.PayloadFailureNotice && phase == protocol.PhaseSubmit:
 		// A second closure could call for the other secret of a workstation, from validators that missed the first.
 		state.recordNotice(payload)
 		if len(state.noticeTimes[payload.Kind]) >= state.Committee.GetThreshold() {
@@ -84,6 +86,7 @@ func (state *State) executePayload(payload *protocol.Payload) {
 			state.failRound(errRecoveryOverdue)
 		}
 	case payload.Kind == protocol.PayloadGovernance:
+		state.Governance.ChargePayload(payload.Author.GetGateway().GetHospital(), len(payload.Body))
 		state.executeGovernance(payload)
 	case payload.Kind == protocol.PayloadEquivocation:
 		state.recordEquivocation(decodeValidated[protocol.Equivocation](payload))
@@ -175,10 +178,8 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 		Certifier:  *state.Committee,
 		UnixMillis: state.UnixMillis,
 
-		WorkstationRhos: state.chargeWorkstations(),
-	}
-	if !state.Snapshot.IsProtocol3() {
-		next.FirstProtocol4Round = state.Snapshot.GetFirstProtocol4Round()
+		WorkstationRhos:     state.chargeWorkstations(),
+		FirstProtocol4Round: state.Snapshot.GetFirstProtocol4Round(),
 	}
 	next.Investigation = state.nextSubject
 	transition := state.applyGovernance(next)

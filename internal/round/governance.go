@@ -48,9 +48,6 @@ func (state *State) CanEndForChange() bool {
 }
 
 func (state *State) executeGovernance(payload *protocol.Payload) {
-	if !state.Snapshot.IsProtocol3() {
-		state.Governance.ChargePayload(payload.Author.GetGateway().GetHospital(), len(payload.Body))
-	}
 	hospital := payload.Author.GetGateway().GetHospital()
 	submission := decodeValidated[governance.Submission](payload)
 	for _, entry := range state.Governance.ExecuteSubmission(hospital, submission) {
@@ -65,7 +62,7 @@ func (state *State) executeGovernance(payload *protocol.Payload) {
 func (state *State) applyGovernance(next *Snapshot) *governance.Transition {
 	state.Governance.SuspendHospitals(state.ListGuiltyHospitals())
 	// A validator that left now could not release its shares for the investigation, which may need them.
-	if state.nextSubject != nil && !state.Snapshot.IsProtocol3() {
+	if state.nextSubject != nil {
 		state.Governance.DeferDepartures()
 	}
 	if mayHaveReleased(state.Result) {

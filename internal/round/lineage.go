@@ -32,15 +32,13 @@ func (state *State) advanceModel(next *StudyState) {
 		return
 	}
 	next.OptimizerState = result.OptimizerStateDigest
-	if !state.Snapshot.IsBeforeProtocol5() {
-		next.Steps = append(slices.Clip(next.Steps), protocol.ModelStep{
-			Base: state.StudyState.Model, BaseState: state.StudyState.OptimizerState,
-			Aggregate: result.AggregateDigest, Model: result.ModelDigest, State: result.OptimizerStateDigest,
-			Optimizer: state.Study.Settings.GetOptimizer(), Encoding: state.GetEncoding(),
-			Credited: state.Roster.sumWeights(state.listCredited()),
-			Test:     model.NormTest{Norm: result.AggregateNorm, Budget: result.NormBudget, IsPassed: true},
-		})
-	}
+	next.Steps = append(slices.Clip(next.Steps), protocol.ModelStep{
+		Base: state.StudyState.Model, BaseState: state.StudyState.OptimizerState,
+		Aggregate: result.AggregateDigest, Model: result.ModelDigest, State: result.OptimizerStateDigest,
+		Optimizer: state.Study.Settings.GetOptimizer(), Encoding: state.GetEncoding(),
+		Credited: state.Roster.sumWeights(state.listCredited()),
+		Test:     model.NormTest{Norm: result.AggregateNorm, Budget: result.NormBudget, IsPassed: true},
+	})
 }
 
 // applyModelChanges applies the ended round's decisions to next, whose settings were previous. replacement is the one
@@ -68,9 +66,7 @@ func (state *State) applyModelChanges(next StudyView, previous *membership.Setti
 func (state *State) appendModel(
 	models []protocol.RetainedModel, added protocol.RetainedModel,
 ) []protocol.RetainedModel {
-	if !state.Snapshot.IsProtocol3() {
-		models[len(models)-1].EndRound = state.Domain.Round
-	}
+	models[len(models)-1].EndRound = state.Domain.Round
 	return append(models, added)
 }
 

@@ -1,12 +1,10 @@
 package round
 
 import (
-	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/protocol"
 )
 
 // The most levels, which are powers of two, by which a limit moves at once. Poisoning within the limit raises honest
@@ -74,26 +72,11 @@ func (state *State) computeNextNormLevels() model.NormLevels {
 
 // decideNormLevels sets state.nextNormLevels at the close of the uploads. It reports whether the round is repeated.
 func (state *State) decideNormLevels() (isRepeated bool) {
-	manifest := &state.Study.Manifest
-	current := state.StudyState.NormLevels
-	threshold := state.Membership.GetCollusionLimit() + 1
-	switch {
-	case !state.Study.Settings.HasAdaptiveLimits():
-	case state.Snapshot.IsBeforeProtocol5():
-		rule := levelRule{threshold: threshold, maxIncrease: 1, maxDecrease: 1, needsAgreement: true}
-		state.nextNormLevels = rule.adaptLevels(manifest, current, slices.Collect(maps.Values(state.noticeReports)))
-	default:
-		state.nextNormLevels, isRepeated = DecideNormLevels(manifest, current, state.listHospitalReports(), threshold)
+	if state.Study.Settings.HasAdaptiveLimits() {
+		state.nextNormLevels, isRepeated = DecideNormLevels(&state.Study.Manifest, state.StudyState.NormLevels,
+			state.listHospitalReports(), state.Membership.GetCollusionLimit()+1)
 	}
 	return isRepeated
-}
-
-// recordNoticeReport keeps the levels in the first dropout notice of each author, which count before protocol 5.
-func (state *State) recordNoticeReport(payload *protocol.Payload) {
-	if _, isRecorded := state.noticeReports[payload.Author]; !isRecorded {
-		notice := decodeValidated[protocol.Notice](payload)
-		state.noticeReports[payload.Author] = HospitalReport{Levels: notice.NormLevels}
-	}
 }
 
 // listHospitalReports returns the report of each hospital. Only its own gateways can state its levels, and the last
@@ -159,8 +142,6 @@ func DecideNormLevels(
 type levelRule struct {
 	threshold                int
 	maxIncrease, maxDecrease int
-	// needsAgreement is the rule before protocol 5, under which a level stayed anywhere between those two reports.
-	needsAgreement bool
 }
 
 func (rule levelRule) adaptLevels(
@@ -190,13 +171,8 @@ func (rule levelRule) adaptLevel(current model.NormLevel, reported []model.NormL
 		minLevel = 1
 		maxLevel = model.MaxNormLevel
 	}
-	switch {
-	case rule.needsAgreement && low < current && high > current:
-		return current
-	case high > current:
+	if high > current {
 		return min(high, maxLevel)
-	case rule.needsAgreement:
-		return max(min(low, current), minLevel)
 	}
 	return max(min(max(low, high), current), minLevel)
 }

@@ -28,14 +28,14 @@ func newRetentionLedger() *retentionLedger {
 	members := membership.Membership{Study: membership.NewStudy(manifest)}
 	ledger := &retentionLedger{}
 	ledger.openRound(&Snapshot{
-		Domain: wire.Domain{Round: 1}, Membership: members,
+		Version: SnapshotVersion, Domain: wire.Domain{Round: 1}, Membership: members,
 		StudyState: StudyState{Model: deriveModel(0)},
 	})
 	return ledger
 }
 
 func (ledger *retentionLedger) openRound(snapshot *Snapshot) {
-	ledger.State = &State{Context: &Context{
+	ledger.State = &State{Roster: &Roster{}, Context: &Context{
 		Snapshot: snapshot, Domain: snapshot.Domain, Membership: &snapshot.Membership, Models: snapshot.ListModels(),
 		Study: &snapshot.Membership.Study, StudyState: &snapshot.StudyState,
 	}}

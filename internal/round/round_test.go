@@ -28,6 +28,7 @@ type fixture struct {
 func newFixture(hospitalCount int) *fixture {
 	manifest, _ := model.NewFlatModel(5)
 	genesis, created := &membership.Genesis{}, &fixture{}
+	genesis.Version = membership.GenesisVersion
 	members := &genesis.Membership
 	members.Settings, members.Manifest = membership.GetDefaultSettings(membership.PrivacyExact), *manifest
 	for index := range hospitalCount {

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"fmt"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -101,4 +102,9 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 // the epoch entry.
 func (snapshot *Snapshot) StartsEpoch() bool {
 	return snapshot.Certifier.Epoch != snapshot.Domain.Epoch
+}
+
+// GetFirstProtocol4Round returns the first round of protocol 4 or later or, before that upgrade, the current round.
+func (snapshot *Snapshot) GetFirstProtocol4Round() uint64 {
+	return cmp.Or(snapshot.FirstProtocol4Round, snapshot.Domain.Round)
 }

@@ -79,7 +79,6 @@ type State struct {
 	verdicts        map[wire.Digest]Verdict
 	noticeTimes     map[protocol.PayloadKind]map[identity.ValidatorIndex]int64
 	resultVotes     map[identity.ValidatorIndex]protocol.Result
-	noticeReports   map[identity.ValidatorIndex]HospitalReport
 	equivocators    map[identity.ValidatorIndex]bool
 	events          eventLog
 	newEntries      [][]byte
@@ -112,9 +111,8 @@ const (
 // Open starts the round that follows snapshot, and returns its round_open entry.
 func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	state, entry = newState(snapshot)
-	if snapshot.Version > migration.LastVersion && snapshot.Version < SnapshotVersion {
-		executed, _ := newState(snapshot)
-		state.migrated = earlierRound{executed}
+	if snapshot.Version > migration.LastVersion && snapshot.IsBeforeProtocol5() {
+		state.migrated = newEarlierRound(snapshot)
 		state.Investigation = nil
 	}
 	return state, entry
@@ -131,7 +129,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	opening := view.newOpening(snapshot.Domain)
 	opening.IsHalted = snapshot.IsHalted
 	opening.Hospitals = members.Hospitals
-	if snapshot.Version >= 4 {
+	if !snapshot.IsProtocol3() {
 		opening.EnrollmentDigests = membership.ComputeEnrollmentDigests(members.Hospitals, members.Workstations)
 	}
 	state = &State{
@@ -162,7 +160,6 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		earlyBatches:     map[wire.Digest][]*Batch{},
 		verdicts:         map[wire.Digest]Verdict{},
 		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
-		noticeReports:    map[identity.ValidatorIndex]HospitalReport{},
 		awaiting:         map[membership.StudyID][]identity.ValidatorIndex{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
@@ -172,9 +169,6 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 			return listModelReferences(snapshot.ListStudyModels(id))
 		},
 	})
-	if snapshot.IsProtocol3() {
-		state.Governance.UseProtocol3Rules()
-	}
 	if snapshot.IsHalted {
 		state.Governance.RecordHalt()
 	}

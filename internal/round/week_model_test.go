@@ -66,6 +66,7 @@ func newWeek(scenario weekScenario, seed uint64) *week {
 	created := &week{weekScenario: scenario, random: rand.New(rand.NewPCG(seed, 1)), source: -1}
 	manifest, _ := model.NewFlatModel(5)
 	genesis := &membership.Genesis{}
+	genesis.Version = membership.GenesisVersion
 	members := &genesis.Membership
 	*members = membership.Membership{Study: membership.NewStudy(manifest)}
 	members.Settings.MinSurvivorFraction = scenario.minSurvivorFraction

@@ -2,7 +2,6 @@ package field
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 )
 
@@ -24,16 +23,5 @@ func BenchmarkKernel(b *testing.B) {
 			runBenchmark("isCanonical", func() { kernel.isCanonical(right) })
 			runBenchmark("reduceSigned", func() { kernel.reduceSigned(left, AsVector[int32](AsBytes(left))) })
 		}
-	}
-}
-
-func BenchmarkSumVectors(b *testing.B) {
-	sum, sources := generateVector(5_000_000), make([][]uint32, 40)
-	for index := range sources {
-		sources[index] = slices.Clone(sum)
-	}
-	b.SetBytes(int64(len(sources) * len(sum) * ElementSize))
-	for b.Loop() {
-		SumVectors(sum, sources)
 	}
 }

@@ -143,25 +143,6 @@ func TestSignedConversionsInPlace(t *testing.T) {
 	})
 }
 
-func TestSumVectors(t *testing.T) {
-	const length = 2*sumTileLength + 9
-	var sources [][]uint32
-	expected := make([]uint32, length)
-	for count := range 5 {
-		actual := generateVector(length)
-		SumVectors(actual, sources)
-		if !slices.Equal(actual, expected) {
-			t.Fatalf("the sum of %d sources is wrong", count)
-		}
-		sources = append(sources, generateVector(length + count)[:length])
-		for index, element := range sources[count] {
-			expected[index] = reduceReference(int64(expected[index]) + int64(element))
-		}
-	}
-	SumVectors(sources[0], sources)
-	requireEqual(t, "equality of the sum in place", slices.Equal(sources[0], expected), true)
-}
-
 func TestViewsAreLittleEndian(t *testing.T) {
 	data := AsBytes([]int32{0x04030201, -2})
 	requireEqual(t, "equality of the bytes", bytes.Equal(data, []byte{1, 2, 3, 4, 0xfe, 0xff, 0xff, 0xff}), true)
@@ -176,7 +157,6 @@ func TestInvalidArgumentsPanic(t *testing.T) {
 		"SubtractVector":    func() { SubtractVector(long, short) },
 		"MultiplyAddVector": func() { MultiplyAddVector(long, short, 1) },
 		"ComputeDotProduct": func() { ComputeDotProduct(short, long) },
-		"SumVectors":        func() { SumVectors(short, [][]uint32{long}) },
 		"ReduceSigned":      func() { ReduceSigned(long, nil) },
 		"LiftSigned":        func() { LiftSigned(make([]int32, 3), short) },
 		"AsVector length":   func() { AsVector[uint32](AsBytes(long)[:5]) },

@@ -6,9 +6,6 @@ import (
 	"tavora.example/fedledger/internal/parallel"
 )
 
-// sumTileLength is the number of elements that one task of SumVectors computes. They stay in the L2 cache.
-const sumTileLength = 16384
-
 func requireLength(actual, expected int) {
 	if actual != expected {
 		panic(fmt.Sprintf("field: vector has %d elements, expected %d", actual, expected))
@@ -40,23 +37,6 @@ func AddVector(dst, src []uint32) {
 func SubtractVector(dst, src []uint32) {
 	requireLength(len(src), len(dst))
 	selected.subtract(dst, src)
-}
-
-// SumVectors sets dst to the sum of sources, on all cores. dst may be sources[0] and must overlap no other source.
-func SumVectors(dst []uint32, sources [][]uint32) {
-	if len(sources) == 0 {
-		clear(dst)
-		return
-	}
-	for _, source := range sources {
-		requireLength(len(source), len(dst))
-	}
-	parallel.ForEachRange(len(dst), sumTileLength, func(start, end int) {
-		copy(dst[start:end], sources[0][start:end])
-		for _, source := range sources[1:] {
-			AddVector(dst[start:end], source[start:end])
-		}
-	})
 }
 
 // MultiplyAddVector sets dst to dst + factor·src.

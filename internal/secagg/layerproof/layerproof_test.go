@@ -304,7 +304,7 @@ func BenchmarkFullSize(b *testing.B) {
 	})
 	batch := Batch{testChallenge, slices.Repeat([]*Member{prover.member}, 40)}
 	sum := make([]uint32, layout.ParameterCount)
-	field.SumVectors(sum, slices.Repeat([][]uint32{masked}, 40))
+	field.MultiplyAddVector(sum, masked, 40)
 	evidence := &BatchEvidence{slices.Repeat([]Evidence{*own}, 40), batch.SketchRows(sum, nil)}
 	b.Run("verify batch", func(b *testing.B) {
 		for b.Loop() {

@@ -2,9 +2,9 @@ package mutation
 
 // deadlineBugs can end a phase too early or hold it open, which costs credit.
 var deadlineBugs = []bug{{
-	name: "chain count before protocol 5 has no limit", file: "round/chain.go",
+	name: "chain count before protocol 5 has no limit", file: "round/earlier_protocols.go",
 	original: "return freeCount <= 0", replacement: "return false",
-	detectors: []string{"round.TestLedgerAcceptsOnlyAChildOfTheHead"},
+	detectors: []string{"round.TestEarlierProtocolsLimitTheRemoteChainsOfAGateway"},
 }, {
 	name: "notice does not wait for known certificates", file: "node/deadline/notice.go",
 	original: "if timer.isCertificatePending() {", replacement: "if false {",

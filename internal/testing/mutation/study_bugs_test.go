@@ -99,7 +99,7 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestOutsideValidatorsCannotCutOffTwoWorkstationsForAParticipant"},
 }, {
 	name: "terms: one participant moves the limit", file: "round/norm_limit.go",
-	original:    "GetCollusionLimit() + 1",
+	original:    "GetCollusionLimit()+1",
 	replacement: "GetCollusionLimit()",
 	detectors:   []string{"round.TestOnlyMoreParticipantsThanTheCollusionLimitMoveTheNormLimit"},
 }, {
@@ -134,8 +134,8 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestTaskIsImmutableUntilItIsUsedUpOrWithdrawn"},
 }, {
 	name: "terms: a failed query is repeated", file: "round/differential.go",
-	original:    "if mayHaveReleased(state.Result) &&",
-	replacement: "if state.Result.Outcome == auditlog.OutcomePublished &&",
+	original:    "if mayHaveReleased(state.Result) {\n\t\tnext.ReleaseCount",
+	replacement: "if state.Result.Outcome == auditlog.OutcomePublished {\n\t\tnext.ReleaseCount",
 	detectors:   []string{"round.TestQueryHasOneRelease"},
 }, {
 	name: "terms: exact queries overlap", file: "governance/query.go",

@@ -10,7 +10,7 @@ var upgradeBugs = []bug{{
 	original: `Hash("timeout",`, replacement: `Hash("time-out",`,
 	detectors: []string{"testing/golden.TestGoldenVectors"},
 }, {
-	name: "the upgrade precedes legacy blocks", file: "protocol/payload.go",
+	name: "the upgrade precedes legacy blocks", file: "protocol/earlier_protocols.go",
 	original: "max(version, payload.Kind.GetVersion())", replacement: "max(wire.Version, payload.Kind.GetVersion())",
 	detectors: []string{
 		"round/migration.TestRecordedBlocksGiveTheirLog", "round/migration.TestUpgradeFromEachStop",
@@ -32,13 +32,21 @@ var upgradeBugs = []bug{{
 	original: "snapshots.stored != nil && certifiedSize", replacement: "false && certifiedSize",
 	detectors: []string{"round/migration.TestSnapshotIsServedAfterAnUncertifiedUpgrade"},
 }, {
-	name: "protocol 3 runs under the current rules", file: "round/state.go",
+	name: "protocol 3 runs under the current rules", file: "round/earlier_protocols.go",
 	original: "state.Governance.UseProtocol3Rules()", replacement: "",
 	detectors: []string{"round/migration.TestRecordedBlocksGiveTheirLog"},
 }, {
 	name: "a round of protocol 3 with check-ins opens again", file: "round/earlier_protocols.go",
 	original: "len(state.CheckIns) > 0", replacement: "false",
 	detectors: []string{"round/migration.TestUpgradeFromEachStop"},
+}, {
+	name: "the snapshot of a halt is not synced", file: "node/snapshots.go",
+	original: "if snapshot.IsHalted {", replacement: "if false {",
+	detectors: []string{"node.TestFaultyValidatorNeitherStartsNorEndsAHalt"},
+}, {
+	name: "a halted round executes all payloads", file: "round/execute.go",
+	original: "case state.Snapshot.IsHalted:", replacement: "case false:",
+	detectors: []string{"node.TestFaultyValidatorNeitherStartsNorEndsAHalt"},
 }, {
 	name: "quotas span the upgrade", file: "node/execution.go",
 	original: "return node.state.Domain.Round - 1", replacement: "return node.state.Domain.Round",

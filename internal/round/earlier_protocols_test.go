@@ -1,0 +1,95 @@
+package round_test
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+)
+
+// earlierFixture is a fixture whose round an earlier protocol has opened.
+type earlierFixture struct{ *fixture }
+
+func newEarlierFixture(version int, editMembers func(*membership.Membership)) earlierFixture {
+	created := earlierFixture{newFixture(4)}
+	snapshot := created.Snapshot
+	snapshot.Version = version
+	editMembers(&snapshot.Membership)
+	created.State, _ = round.Open(snapshot)
+	return created
+}
+
+func (fixture earlierFixture) sealRoster() {
+	for index := range 4 {
+		fixture.executeEarlier(fixture.newGroup(index, 0, 1, 2))
+	}
+	for author := range 3 {
+		fixture.executeEarlier(newPayload(author, protocol.PayloadRosterNotice, protocol.Notice{}))
+	}
+}
+
+// executeEarlier orders payload, which has a current kind, under the kind of the round's protocol.
+func (fixture earlierFixture) executeEarlier(payload *protocol.Payload) (entries [][]byte) {
+	payload.Kind -= protocol.PayloadKind(round.SnapshotVersion-fixture.Snapshot.Version) * protocol.KindsPerVersion
+	block := &protocol.FinalizedBlock{Height: fixture.Height + 1, Payloads: []*protocol.Payload{payload}}
+	entries, fixture.next = fixture.ExecuteBlock(block)
+	return entries
+}
+
+func TestEarlierProtocolsLimitTheRemoteChainsOfAGateway(t *testing.T) {
+	for hasStandby, expected := range map[bool][]string{false: {"B", "C", "A"}, true: {"B", "A"}} {
+		state := newEarlierFixture(4, func(members *membership.Membership) {
+			if hasStandby {
+				members.Hospitals[0].Standby.Key = identity.PublicKey{1}
+			}
+		})
+		state.sealRoster()
+		var credited []string
+		for _, workstation := range []int{1, 2, 3, 0, 3} {
+			for _, entry := range state.executeEarlier(state.newBatch(workstation)) { // Each is of gateway 0.
+				var contribution auditlog.Contribution
+				if err := json.Unmarshal(entry, &contribution); err != nil {
+					t.Fatal(err)
+				}
+				credited = append(credited, contribution.Workstation)
+			}
+		}
+		if !slices.Equal(credited, expected) {
+			t.Errorf("hasStandby=%t: %q are credited, expected %q", hasStandby, credited, expected)
+		}
+	}
+}
+
+func TestFailureNoticesEndTheUploadsFromProtocol4On(t *testing.T) {
+	for version, expected := range map[int]bool{3: false, 4: true} {
+		state := newEarlierFixture(version, func(*membership.Membership) {})
+		state.sealRoster()
+		for author := range 2 {
+			state.executeEarlier(newPayload(author, protocol.PayloadFailureNotice, protocol.Notice{}))
+		}
+		if hasEnded := state.next != nil; hasEnded != expected {
+			t.Errorf("version=%d: hasEnded=%t, expected %t", version, hasEnded, expected)
+		}
+	}
+}
+
+func TestUsedQuotaOfAMemberWaitsForTheEndOfTheRoundFromProtocol4On(t *testing.T) {
+	for version, expectedRound := range map[int]uint64{3: 1, 4: 2} {
+		state := newEarlierFixture(version, func(members *membership.Membership) {
+			members.Hospitals = append(members.Hospitals, membership.Hospital{Name: "member", IsMember: true})
+		})
+		for range governance.MaxActionsPerRound {
+			state.executeEarlier(newPayload(4, protocol.PayloadGovernance, governance.Submission{Index: 1}))
+		}
+		state.execute(newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{}))
+		if actual := state.next.Domain.Round; actual != expectedRound {
+			t.Errorf("version=%d: round %d follows the upgrade, expected %d", version, actual, expectedRound)
+		}
+	}
+}
