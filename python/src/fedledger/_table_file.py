@@ -40,8 +40,8 @@ def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
 def _read_csv(path: Path, sources: Collection[str], encoding: str) -> pd.DataFrame:
     with path.open(encoding=encoding, newline="") as file:
         header = file.readline(_MAX_HEADER_LENGTH).removeprefix("\ufeff")
-        while file.read(1 << 24):  # Arrow would report an invalid byte as a conversion error of some column.
-            pass
+        # This decodes all lines. Arrow would report an invalid byte as a conversion error of some column.
+        line_count = sum(1 for _ in file)
     if not header.strip():
         raise DataError("the first line is empty, expected the names of the columns")
     keys = {normalize_text(source) for source in sources}
@@ -63,9 +63,7 @@ def _read_csv(path: Path, sources: Collection[str], encoding: str) -> pd.DataFra
         ),
         pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(labels, pa.string())),
     ).slice(1)
-    if any(
-        pyarrow.compute.any(pyarrow.compute.match_substring_regex(cells, "[\r\n]")).as_py() for cells in table.columns
-    ):
+    if line_count > len(table):
         _check_quotes(path, encoding, delimiter)
     table = table.slice(0, _count_used_rows(table))
     frame: pd.DataFrame = table.select(positions).to_pandas(types_mapper=pd.ArrowDtype)
