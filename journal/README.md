@@ -174,6 +174,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A second model review of ended epochs and stalled phases](second-review-of-epochs-and-stalls.md) | |
 | [A model review of chains, standbys, share encryption, pacing and studies](review-of-the-final-protocol.md) | |
 | [A model review of studies and queries](review-of-studies.md) | |
+| [A model's trial of queries](trial-of-queries.md) | |
 | [A model's trial of studies and the tools](trial-of-studies-and-tools.md) | |
 | [A model review of governance, operators, invitations, spooling and witnesses](review-of-operator-paths.md) | |
 | [A model review of noise, votes, unmasking and replaced tests](review-of-noise-and-replaced-tests.md) | |
