@@ -22,7 +22,7 @@ const (
 	scriptPortCount = 32
 	// watchdogScript ends the process group when the test binary is killed, which also releases the locks of its ports.
 	watchdogScript = "( (read -ru 3 || kill -KILL 0) & ); exec 3<&-\n"
-	maxOutputBytes  = 6000
+	maxOutputBytes = 6000
 )
 
 // removedKeyError matches the error of an agent whose key a script has revoked or replaced.

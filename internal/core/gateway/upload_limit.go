@@ -52,7 +52,7 @@ func (limit *uploadLimit) getMinCount() int {
 }
 
 func (limit *uploadLimit) hasRoom() bool {
-	// The 16 faulty workstations that the bounds cover can feign a congestion, and must then leave slots for the others.
+	// The bounds cover 16 faulty workstations. If they feign a congestion, slots must remain for the others.
 	const minWorkstationCount = uploadLimitGain * congestedUploadCount
 	return len(limit.workstations) < minWorkstationCount ||
 		limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount)
