@@ -15,6 +15,7 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/querytest"
 )
 
@@ -387,4 +388,32 @@ func TestNoisyLogRankKeepsItsLevelAndHasPower(t *testing.T) {
 	if count := countRejections(10, 5*rowCount, true); count < 10 {
 		t.Errorf("%d of 10 tests reject a hazard ratio of 2, expected all", count)
 	}
+}
+
+func TestNoisyStandardErrorOfASmallGroupKeepsItsCoverage(t *testing.T) {
+	const content = `questions = [{kind = "survival", columns = ["days", "died"], positive = 1}]
+columns = {days = {min = 0, max = 1500, decimals = 0, bin_width = 150}, died.categories = [0, 1]}
+`
+	rows := drawRows(1, 150)
+	exact := indexValues(answerExactly(content, rows, false))
+	definition := querytest.Parse(querytest.Differential + content)
+	sums := querytest.ComputeSums(definition, rows)
+	var shownCount, coveredCount float64
+	for trial := range 100 {
+		result := querytest.NewNoisyResult(definition, sums, 24, newRandom(-1-trial))
+		for name, value := range indexValues(querytest.RequireValue(Compute(definition, result, true))) {
+			if expected := exact[name].Estimate; path.Base(name) == "standard_error" && value.HasInterval() {
+				shownCount++
+				if value.Low <= expected && expected <= value.High {
+					coveredCount++
+				}
+			}
+		}
+	}
+	knownissue.ExpectFailure(t, "a small group's noisy standard error has too narrow an interval", func() error {
+		if coveredCount < 0.85*shownCount {
+			return fmt.Errorf("%g of %g intervals hold the exact value, expected 95%%", coveredCount, shownCount)
+		}
+		return nil
+	})
 }

@@ -126,6 +126,12 @@ def test_missing_value_in_the_only_column_is_not_dropped(text: str, tmp_path: Pa
         read_table(tmp_path / "rows", ["age"])
 
 
+@pytest.mark.xfail(reason="it looks like a spreadsheet's unused row", raises=AssertionError, strict=True)
+def test_last_patient_without_any_value_is_counted(tmp_path: Path) -> None:
+    pd.DataFrame({"age": [50, None], "sex": ["F", None]}).to_csv(tmp_path / "rows", index=False)
+    assert len(read_table(tmp_path / "rows", ["age"])) == 2
+
+
 def sum_column(column: dict[str, Any], values: Any, /, **table: Any) -> list[Any]:
     query = {"version": 1, "max_rows": 1 << 24, "columns": [{"source": "x", **column}], "tables": [table]}
     return [tensor.tolist() for tensor in compute_sums(query, pd.DataFrame({"x": values}))]
