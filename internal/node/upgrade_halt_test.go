@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -23,9 +25,24 @@ var haltChange = governance.Change{Kind: governance.HaltLedger}
 func waitForHalt(cluster *nodetest.Cluster) *round.Snapshot {
 	cluster.WaitForAll("the halt", func(validator *nodetest.Validator) bool {
 		status := validator.Node.GetStatus()
-		return status.IsReady && status.UpgradeHalt != nil && status.UpgradeHalt.IsReady
+		if status.UpgradeHalt == nil || !status.UpgradeHalt.IsReady {
+			return false
+		}
+		if !readSyncedSnapshot(cluster, validator).IsHalted {
+			cluster.RequireNoError(errors.New("a validator is ready for the upgrade before it has synced the snapshot"))
+		}
+		return status.IsReady
 	})
 	return cluster.GetSnapshot()
+}
+
+// readSyncedSnapshot returns the one that would outlast a power loss, or a zero one.
+func readSyncedSnapshot(cluster *nodetest.Cluster, validator *nodetest.Validator) *round.Snapshot {
+	disk := validator.Disk.Clone()
+	disk.Crash()
+	stored, err := node.ReadSnapshot(disk)
+	cluster.RequireNoError(err)
+	return cmp.Or(stored, &round.Snapshot{})
 }
 
 func endHalt(cluster *nodetest.Cluster, voters ...int) {
@@ -47,11 +64,8 @@ func requireHaltedAt(t *testing.T, cluster *nodetest.Cluster, expected *round.Sn
 			t.Fatalf("validator %d has halt %v with %d entries and %d certified, expected a halt with %d",
 				validator.Index, status.UpgradeHalt, status.LogSize, status.CheckpointSize, size)
 		}
-		disk := validator.Disk.Clone()
-		disk.Crash()
-		stored, err := node.ReadSnapshot(disk)
-		if err != nil || !bytes.Equal(wire.Encode(stored), wire.Encode(expected)) {
-			t.Fatalf("validator %d has error %v or another snapshot after a power loss", validator.Index, err)
+		if !bytes.Equal(wire.Encode(readSyncedSnapshot(cluster, validator)), wire.Encode(expected)) {
+			t.Fatalf("validator %d has another snapshot after a power loss", validator.Index)
 		}
 	}
 }
@@ -189,4 +203,21 @@ func TestHaltKeepsTheTasksAndPausesOfStudies(t *testing.T) {
 	for range 2 {
 		cluster.RunRound([][]*nodetest.Workstation{first, second}[cluster.GetSnapshot().OpenStudy-1]...)
 	}
+}
+
+func TestHaltIsReadyOnlyWithACheckpointAndASyncedSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 2)
+	cluster.RunFor(time.Second)
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.Message.Kind == wire.KindCheckpointSignature
+	}
+	// Neither a later block nor, after only one round, the pruning of earlier ones syncs the snapshot.
+	cluster.ApproveChange(haltChange)
+	cluster.RunFor(10 * time.Second)
+	if halt := cluster.Validators[0].Node.GetStatus().UpgradeHalt; halt == nil || halt.IsReady {
+		t.Fatalf("the halt is %v without a checkpoint, expected one that is not ready", halt)
+	}
+	cluster.Intercept = nil
+	requireHaltedAt(t, cluster, waitForHalt(cluster))
 }

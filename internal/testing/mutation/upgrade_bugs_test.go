@@ -42,7 +42,7 @@ var upgradeBugs = []bug{{
 }, {
 	name: "the snapshot of a halt is not synced", file: "node/snapshots.go",
 	original: "if snapshot.IsHalted {", replacement: "if false {",
-	detectors: []string{"node.TestFaultyValidatorNeitherStartsNorEndsAHalt"},
+	detectors: []string{"node.TestHaltIsReadyOnlyWithACheckpointAndASyncedSnapshot"},
 }, {
 	name: "a halted round executes all payloads", file: "round/execute.go",
 	original: "case state.Snapshot.IsHalted:", replacement: "case false:",
