@@ -10,10 +10,10 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 )
 
-// listWalkthroughBlocks returns the Bash blocks of docs/operations.md.
+// listWalkthroughBlocks returns the Bash blocks of docs/operations.md and docs/recovery.md, which continues it.
 func listWalkthroughBlocks(t *testing.T) (blocks []string) {
-	for _, match := range regexp.MustCompile("(?s)\n```bash\n(.*?\n)```\n").FindAllStringSubmatch(readFile(t,
-		"../../docs/operations.md"), -1) {
+	pages := readFile(t, "../../docs/operations.md") + readFile(t, "../../docs/recovery.md")
+	for _, match := range regexp.MustCompile("(?s)\n```bash\n(.*?\n)```\n").FindAllStringSubmatch(pages, -1) {
 		blocks = append(blocks, match[1])
 	}
 	return blocks

@@ -44,7 +44,7 @@ expect_sync_verdict 6 'fork: .* neither extends the other'
 # The documented loop of confirmations ends also at a validator that has rejoined.
 expect_output 'nothing was confirmed' fedledger validator confirm-loss west --directory north
 
-# These are steps 5 and 6 of docs/trust.md.
+# These are steps 5 and 6 of docs/recovery.md.
 for name in "${gateways[@]}"; do
   expect_failure 'lacks the certified round' fedledger doctor --directory $name
   stop_process $name

@@ -32,7 +32,7 @@ for name in north south east west; do
   edit_file $name.log '/ERROR.*two certified histories/d'
 done
 
-# The hospitals agree on the log of the three, as docs/trust.md describes.
+# The hospitals agree on the log of the three, as docs/recovery.md describes.
 mv west/data west/data.kept
 for name in north south east west; do mv $name/conflict.json $name/conflict.kept.json; done
 for name in north south east west; do start_validator $name; done

@@ -89,7 +89,7 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 	switch {
 	case local.status != nil && local.status.Conflict != "":
 		findings = append(findings, Finding{"process", SeverityFailure, "it has halted: " + local.status.Conflict,
-			"Follow 'Two certified histories' in docs/trust.md, which ends with a restart."})
+			"Follow 'Two certified histories' in docs/recovery.md, which ends with a restart."})
 	case local.isMember:
 		findings = append(findings, checkLocalMember(directory, local))
 	case founding.IsStandbyDirectory(directory):

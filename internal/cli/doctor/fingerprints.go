@@ -24,7 +24,7 @@ func checkFingerprints(verifier *auditlog.Verifier, probes []probe) []Finding {
 	}
 	finding := Finding{"history", SeverityWarning,
 		fmt.Sprintf("the validators of %q have another fingerprint, so they trust other changes of validators", names),
-		"Compare the fingerprint with those hospitals, and follow 'Two certified histories' in docs/trust.md."}
+		"Compare the fingerprint with those hospitals, and follow 'Two certified histories' in docs/recovery.md."}
 	if len(names) >= identity.GetThreshold(len(probes)) {
 		finding.Severity = SeverityFailure
 	}

@@ -17,7 +17,7 @@ func checkHistory(directory string) Finding {
 	}
 	if err != nil {
 		return Finding{check, SeverityFailure, err.Error(), fmt.Sprintf("Keep the data directory, and send %s to the "+
-			"other hospitals and the auditors. Then follow 'Two certified histories' in docs/trust.md.",
+			"other hospitals and the auditors. Then follow 'Two certified histories' in docs/recovery.md.",
 			filepath.Join(directory, trustfile.ConflictFileName))}
 	}
 	_, verifier, err := founding.LoadTrust(directory)

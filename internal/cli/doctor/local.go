@@ -21,7 +21,7 @@ import (
 // probeTimeout bounds all exchanges with one server.
 const probeTimeout = 10 * time.Second
 
-const quorumLossReference = "see 'If a quorum loses its data' in docs/operations.md."
+const quorumLossReference = "see 'If a quorum loses its data' in docs/recovery.md."
 
 // localValidator is what the hospital's own validator says.
 type localValidator struct {

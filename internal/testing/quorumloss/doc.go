@@ -2,5 +2,5 @@
 //
 // Each seed draws a history with outages, pauses, a move and a new validator, takes backups at any message of it, and
 // leaves each validator its directory, a backup, only its keys, or nothing. The validators then start in any order,
-// and their operators take the steps of docs/operations.md that a validator's status calls for.
+// and their operators take the steps of docs/recovery.md that a validator's status calls for.
 package quorumloss
