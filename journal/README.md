@@ -183,6 +183,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model review of the commit path, fetches, stripes and pacing](review-of-the-critical-path.md) | |
 | [Suspicions about governance that break no promise](governance-suspicions.md) | |
 | [The size of the product](product-size.md) | |
+| [Shortening the manual](manual.md) | |
 | [One session type for validators and light gateways](one-session-type.md) | |
 | [What the code assumes about its libraries](library-assumptions.md) | Separate test hosts, by [index-types-and-test-hosts.md](index-types-and-test-hosts.md); unbounded decoding and handshakes, by [flood-budgets.md](flood-budgets.md); idle memory, by [update-spool.md](update-spool.md); the seed of `LocalDpMod`, by [trainer-failures-and-real-files.md](trainer-failures-and-real-files.md) |
 | [Index types, one virtual clock and one client](index-types-and-test-hosts.md) | `store.Memory` in the product, by [review-of-operator-paths.md](review-of-operator-paths.md) |
