@@ -126,23 +126,21 @@ func (consortium *Consortium) decideMotions(ctx context.Context, motions []motio
 			return 0, err
 		}
 	}
+	// Studies get their IDs in the order in which their proposals reach a quorum, if a round ends in between.
 	validatorCount := consortium.Scenario.CountValidators()
-	err = consortium.forEachOperator(ctx, consortium.Scenario.ListValidators(),
-		func(ctx context.Context, validator int, client *operator.Client) error {
-			for proposer, approval := range approvals {
-				// A vote beyond the quorum could arrive after the decision.
-				distance := (validator - proposer + validatorCount) % validatorCount
-				if distance == 0 || distance >= identity.GetQuorum(validatorCount) {
-					continue
-				}
-				if err := client.ApproveProposal(ctx, approval.Approve, &approval.ProposalDigest); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	if err != nil {
-		return 0, err
+	for proposer, approval := range approvals {
+		// A vote beyond the quorum could arrive after the decision.
+		var approvers []int
+		for distance := 1; distance < identity.GetQuorum(validatorCount); distance++ {
+			approvers = append(approvers, (proposer+distance)%validatorCount)
+		}
+		err := consortium.forEachOperator(ctx, approvers,
+			func(ctx context.Context, _ int, client *operator.Client) error {
+				return client.ApproveProposal(ctx, approval.Approve, &approval.ProposalDigest)
+			})
+		if err != nil {
+			return 0, err
+		}
 	}
 	err = consortium.runAsOperator(0, func(client *operator.Client) error {
 		// The overview lists only the latest closed proposals, and each earlier one was approved before the last.
