@@ -6,7 +6,7 @@ The counts are those of `wc -w`, which includes code and about 2,800 table separ
 | Text | At 63e07d21 | After |
 |---|---|---|
 | README.md | 1,039 | 491 |
-| docs/ | 41,776 | About 35,200 |
+| docs/ | 41,776 | About 34,700 |
 | CHANGELOG.md | 5,064 | About 3,400 |
 
 `docs/` misses its goal. The pages were already dense, so the gain came from deleting text and not from rewording it:
