@@ -38,5 +38,5 @@ No later release exists, so none of this is tested.
 ## Checks
 
 `internal/node/upgrade_halt_test.go` has a validator five rounds behind, a wiped one, a power loss on all, a faulty one,
-an investigation and two studies. `TestResultOutlastsAHalt` gets credit for a model that was trained before the halt.
+an investigation, a standby and two studies. `TestResultOutlastsAHalt` gets credit for a model that was trained before the halt.
 `cmd/fedledger/testdata/upgrade_halt.sh` runs the documented commands on processes. The simulator draws no halt.

@@ -221,3 +221,17 @@ func TestHaltIsReadyOnlyWithACheckpointAndASyncedSnapshot(t *testing.T) {
 	cluster.Intercept = nil
 	requireHaltedAt(t, cluster, waitForHalt(cluster))
 }
+
+func TestLightGatewayReportsAHaltAndItsEnd(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 2)
+	standby := cluster.Validators[0].AddStandby()
+	cluster.ApproveChange(haltChange)
+	waitForHalt(cluster)
+	cluster.WaitUntil("the standby's halt", func() bool { return standby.Core.GetStatus().UpgradeHalt != nil })
+	endHalt(cluster, 0, 1, 2)
+	cluster.WaitUntil("the end of the standby's halt", func() bool {
+		status := standby.Core.GetStatus()
+		return status.UpgradeHalt == nil && status.IsReady
+	})
+}

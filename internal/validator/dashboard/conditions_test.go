@@ -255,6 +255,13 @@ var conditionTests = map[string]struct {
 		},
 		map[string]string{"#problem li.info:only-child": "Paused", "#last-result": "idle", "#last-abort:empty": ""},
 	},
+	"the ledger is halted for an upgrade": {
+		func(ledger *testLedger) {
+			ledger.status.UpgradeHalt = &protocol.UpgradeHalt{IsReady: true}
+			ledger.status.Time = startTime.Add(time.Hour)
+		},
+		map[string]string{"#problem li.warning:only-child": "Halted for an upgrade"},
+	},
 	"training has resumed": {
 		func(ledger *testLedger) {
 			ledger.endPausedRounds()
