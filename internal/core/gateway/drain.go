@@ -23,7 +23,8 @@ const (
 
 // IsBusy reports whether the gateway holds or awaits a check-in or an update that it still expects to be finalized.
 func (gateway *Gateway) IsBusy() bool {
-	expectsSubmissions := gateway.Timer.AwaitsRepeatedUploads() || gateway.expectsDelayedSubmissions()
+	expectsSubmissions := gateway.Timer.AwaitsRepeatedUploads() || gateway.expectsDelayedSubmissions() ||
+		gateway.submissions.awaitsRestartedUpload()
 	if expectsSubmissions && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
 		return true
 	}
@@ -164,7 +165,7 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 		return submission.hospital == hospital &&
 			(submission.state == submissionQueued || submission.state == submissionUploading) &&
 			sealer.submissions.isLive(submission) && !sealer.submissions.hasSelectedSubmission(submission.workstation)
-	})
+	}) || !sealer.isRemote(hospital) && sealer.submissions.awaitsRestartedUpload()
 	wasReady := !waiting.oldestReadyAt.After(dueAt)
 	mayRepeat := waiting.missingCount > 0 &&
 		(waiting.lastRequestAt.After(dueAt) || sealer.Timer.AwaitsRepeatedUploads())

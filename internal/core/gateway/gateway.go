@@ -11,6 +11,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/core/repair"
 	"tavora.example/fedledger/internal/identity"
@@ -46,8 +47,8 @@ func New(config Config) *Gateway {
 	}
 	submissions := &submissionList{
 		environment: shared, byWorkstation: map[uint32][]*Submission{}, failureCounts: map[uint32]int{},
-		hasLateUpload: map[uint32]bool{},
-		histories:     map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
+		hasLateUpload: map[uint32]bool{}, restartDeadlines: map[uint32]time.Time{},
+		histories: map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
 	bundles := &bundleList{environment: shared, remote: newRemoteFailures()}
 	slots := &slotCounter{

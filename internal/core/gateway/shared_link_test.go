@@ -14,6 +14,7 @@ import (
 
 // steppedUploads holds the uploads that the gateway has accepted.
 type steppedUploads struct {
+	sessions          []*session.Session
 	uploads           []session.Upload
 	sendByteFunctions []func() (struct{}, bool)
 }
@@ -50,6 +51,7 @@ func (started *steppedUploads) requestUploads(t *testing.T, workstations []*node
 			})
 			t.Cleanup(stop)
 			started.sendByteFunctions = append(started.sendByteFunctions, sendByte)
+			started.sessions = append(started.sessions, session)
 			started.uploads = append(started.uploads, session.GetUpload())
 		})
 	}
@@ -118,4 +120,36 @@ func TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink(t *testing.T) {
 	if uploadCount := len(started.uploads); uploadCount != 2*faultyCount+1 {
 		t.Errorf("%d uploads have started, expected the %d faulty ones and the colleague's", uploadCount, 2*faultyCount)
 	}
+}
+
+// The last uploads have no queued colleague that would keep the phase open for their repetition.
+func TestUploadThatStallsAtTheDeadlineOfALargeHospitalIsRepeatedAndCredited(t *testing.T) {
+	const workstationCount, stepInterval = 64, 100 * time.Millisecond
+	cluster := nodetest.NewCluster(t, 4, workstationCount, func(settings *membership.Settings) {
+		settings.MinSurvivorFraction = 0.01
+	})
+	members := append(slices.Clone(cluster.Workstations[:workstationCount+2]), cluster.Workstations[2*workstationCount],
+		cluster.Workstations[3*workstationCount])
+	cluster.CheckIn(members...)
+	cluster.Mask(members...)
+	started := &steppedUploads{}
+	started.requestUploads(t, members[:workstationCount])
+	cluster.RunFor(stepInterval)
+	stalled := members[0]
+	for _, finished := range started.sessions[1:] {
+		finished.Close()
+	}
+	for range nodetest.PhaseTimeout * 3 / 4 / stepInterval {
+		started.sendByteFunctions[0]()
+		cluster.RunFor(stepInterval)
+	}
+	cluster.RunFor(5 * time.Second)
+	if !started.uploads[0].NeedsNewConnection() {
+		t.Fatal("the connection of the stalled upload stays open after 5 s")
+	}
+	started.sessions[0].Close()
+	cluster.RunFor(2 * time.Second)
+	stalled.IsRepeated = true
+	stalled.StartUpload(stalled.Home)
+	cluster.RequireSuccess(stalled)
 }

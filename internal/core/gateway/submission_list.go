@@ -24,12 +24,15 @@ type submissionList struct {
 	maxLateResponseTime time.Duration
 	// hasLateUpload marks the workstations that have repeated an upload after the deadline.
 	hasLateUpload map[uint32]bool
+	// restartDeadlines holds, by workstation, until when restartUpload awaits its next request.
+	restartDeadlines map[uint32]time.Time
 	// measuredAt and usedGrace are those of the last measureUnpausedTime.
 	measuredAt time.Time
 	usedGrace  time.Duration
 }
 
 func (list *submissionList) addSubmission(submission *Submission) {
+	delete(list.restartDeadlines, submission.workstation)
 	list.admitted = append(list.admitted, submission)
 	list.byWorkstation[submission.workstation] = append(list.byWorkstation[submission.workstation], submission)
 }

@@ -41,6 +41,9 @@ type Upload struct {
 	sampledBytes int64
 	sampledAt    time.Time
 	wasTooSlow   bool
+	// windowStartBytes had arrived at windowStart, for uploadLimit.isBackingOff.
+	windowStartBytes int64
+	windowStart      time.Time
 }
 
 // GetSizeBytes returns the size of the masked update.

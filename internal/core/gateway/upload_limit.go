@@ -18,6 +18,8 @@ const (
 	congestedUploadCount, stalledShareDivisor = 12, 8
 	// backoffStallFactor stall timeouts are longer than the first four retransmissions of a packet.
 	backoffStallFactor = 4
+	// maxTrickleBytesPerSecond is two of the largest packets.
+	maxTrickleBytesPerSecond = 128 << 10
 )
 
 // uploadLimit decides how many uploads of the own hospital run at once. Hundreds of TCP connections on one full link
@@ -39,9 +41,13 @@ type uploadLimit struct {
 	sampleCount             int
 	// referenceRate is the rate of an upload without competition, and peakRate the highest total since that was set.
 	referenceRate, peakRate float64
+	// bestUploadRate is the highest of all uploadRates of the phase.
+	bestUploadRate float64
 	// probeCount is the limit that the rates allow, or 0.
 	probeCount   int
 	wasCongested bool
+	// wasSaturated is set once maxOwnUploadCount uploads have run at once.
+	wasSaturated bool
 }
 
 func (limit *uploadLimit) getMinCount() int {
@@ -70,12 +76,23 @@ func (limit *uploadLimit) countUpload(workstation uint32, sizeBytes int64, age t
 	}
 }
 
-// isBackingOff reports whether upload has stalled on a congested link that carries others. TCP doubles its wait with
-// each lost retransmission, so that one upload could outlast the phase, whereas a new connection starts at once.
-func (limit *uploadLimit) isBackingOff(upload *Upload, now time.Time) bool {
-	latestRate := limit.totalRates[(limit.sampleCount+rateSampleCount-1)%rateSampleCount]
-	return limit.wasCongested && latestRate > limit.peakRate/uploadLimitGain && !upload.isSpooling.Load() &&
-		upload.isStalled(now) && now.Sub(upload.observedAt) > backoffStallFactor*upload.stallTimeout
+// isBackingOff reports whether upload has stalled in a phase in which many have shared the link, or trickles and would
+// miss lastSealTime. After repeated losses, TCP's timers and rate estimate can outlast the phase, whereas a new
+// connection starts at once.
+func (limit *uploadLimit) isBackingOff(upload *Upload, now, lastSealTime time.Time) bool {
+	window := backoffStallFactor * upload.stallTimeout
+	isTrickling := false
+	if elapsed := now.Sub(upload.windowStart); elapsed > window {
+		receivedBytes := upload.receivedBytes.Load()
+		rate := float64(receivedBytes-upload.windowStartBytes) / elapsed.Seconds()
+		missingBytes := float64(int64(upload.GetSizeBytes()) - receivedBytes)
+		isTrickling = rate < min(maxTrickleBytesPerSecond, limit.bestUploadRate/slowUploadDivisor) &&
+			rate*lastSealTime.Sub(now).Seconds() < missingBytes
+		upload.windowStart = now
+		upload.windowStartBytes = receivedBytes
+	}
+	hasStalled := upload.isStalled(now) && now.Sub(upload.observedAt) > window
+	return limit.wasSaturated && upload.isReading.Load() && !upload.isSpooling.Load() && (hasStalled || isTrickling)
 }
 
 // update takes a sample once sampleInterval has passed. The caller then calls countUpload for each running upload.
@@ -84,12 +101,14 @@ func (limit *uploadLimit) update(now time.Time) {
 		limit.sampledAt = limit.countedAt
 	}
 	limit.uploadTime += time.Duration(limit.activeCount) * now.Sub(limit.countedAt)
-	if !limit.wasCongested && limit.activeCount > congestedUploadCount &&
+	// In a large hospital isBackingOff ends the dead uploads, so further stalls show that the limit has grown too far.
+	if (!limit.wasCongested || limit.wasSaturated) && limit.activeCount > congestedUploadCount &&
 		stalledShareDivisor*limit.stalledCount > limit.activeCount {
 		limit.wasCongested = true
 		limit.referenceRate = max(limit.referenceRate, limit.peakRate/congestedUploadCount)
 		limit.probeCount = 0
 	}
+	limit.wasSaturated = limit.wasSaturated || limit.activeCount >= maxOwnUploadCount
 	limit.countedAt = now
 	limit.activeCount = 0
 	limit.stalledCount = 0
@@ -115,6 +134,7 @@ func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
 		limit.peakRate = 0
 	}
 	limit.referenceRate = max(limit.referenceRate, uploadRate)
+	limit.bestUploadRate = max(limit.bestUploadRate, uploadRate)
 	limit.peakRate = max(limit.peakRate, totalRate)
 	switch {
 	case limit.referenceRate == 0:

@@ -115,3 +115,51 @@ func TestUploadLimitUsesSlowLinksAndSparesAFullOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATrickleThatWouldMissTheLastBatchIsRestarted(t *testing.T) {
+	const sizeBytes, fastRate, window = 20_000_000, 5e6, 5 * time.Second
+	for name, test := range map[string]struct {
+		bytesPerSecond int64
+		bestUploadRate float64
+		remainingTime  time.Duration
+		isRestarted    bool
+	}{
+		"trickle":           {25_000, fastRate, time.Minute, true},
+		"trickle with time": {25_000, fastRate, time.Hour, false},
+		"all are as slow":   {25_000, 50_000, time.Minute, false},
+		"slow link":         {250_000, fastRate, time.Minute, false},
+	} {
+		start := time.Unix(1, 0)
+		upload := &Upload{parameterCount: sizeBytes / 4, stallTimeout: time.Second, windowStart: start}
+		upload.isReading.Store(true)
+		upload.receivedBytes.Store(test.bytesPerSecond * int64(window/time.Second))
+		limit := uploadLimit{wasSaturated: true, bestUploadRate: test.bestUploadRate}
+		now := start.Add(window)
+		if actual := limit.isBackingOff(upload, now, now.Add(test.remainingTime)); actual != test.isRestarted {
+			t.Errorf("%s: isBackingOff is %t, expected %t", name, actual, test.isRestarted)
+		}
+	}
+}
+
+func TestEachCongestionLowersTheLimitAgain(t *testing.T) {
+	limit := uploadLimit{sampleInterval: time.Second}
+	now := time.Unix(1, 0)
+	runSamples := func(sampleCount, uploadCount, stalledCount int, sizeBytes int64) {
+		for range sampleCount {
+			limit.receivedBytes.Add(sizeBytes)
+			now = now.Add(time.Second)
+			limit.update(now)
+			for index := range uploadCount {
+				limit.countUpload(uint32(index), 0, 0, index < stalledCount)
+			}
+		}
+	}
+	runSamples(4, 64, 30, 125e6)
+	runSamples(4, 24, 0, 40e6) // A slow period lowers the reference.
+	runSamples(1, 48, 0, 125e6)
+	runSamples(3, 48, 20, 125e6)
+	runSamples(1, 30, 0, 125e6)
+	if limit.hasRoom() {
+		t.Errorf("the limit is %d after the second congestion, expected less than 30", limit.probeCount)
+	}
+}

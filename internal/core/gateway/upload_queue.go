@@ -68,6 +68,7 @@ func (gateway *Gateway) findRemoteUploadRefusal(home identity.HospitalIndex) *pr
 func (gateway *Gateway) startQueuedUploads() {
 	now := gateway.Host.Now()
 	deadline := gateway.computeUploadEnd()
+	lastSealTime := gateway.computeLastSealTime()
 	own := &gateway.ownUploads
 	own.update(now)
 	activeCounts := map[identity.HospitalIndex]int{}
@@ -85,8 +86,8 @@ func (gateway *Gateway) startQueuedUploads() {
 			upload := submission.upload
 			own.countUpload(submission.workstation, upload.receivedBytes.Load(), now.Sub(upload.startedAt),
 				upload.isStalled(now))
-			if own.isBackingOff(upload, now) && gateway.canAwaitRepeatedUpload(submission) {
-				upload.needsNewConnection.Store(true)
+			if !upload.needsNewConnection.Load() && own.isBackingOff(upload, now, lastSealTime) {
+				gateway.submissions.restartUpload(submission)
 			}
 		}
 		// An upload that cannot finish must not keep the queued ones waiting until the deadline.
@@ -97,13 +98,22 @@ func (gateway *Gateway) startQueuedUploads() {
 	}
 }
 
-// canAwaitRepeatedUpload reports whether the workstation of submission may upload again, and queued colleagues keep the
-// phase open until it does.
-func (gateway *Gateway) canAwaitRepeatedUpload(submission *Submission) bool {
-	return !gateway.submissions.hasLateUpload[submission.workstation] &&
-		slices.ContainsFunc(gateway.submissions.admitted, func(other *Submission) bool {
-			return other.state == submissionQueued && other.home == submission.home
-		})
+// restartUpload closes the connection of submission, and keeps the phase open for the workstation's next request.
+func (list *submissionList) restartUpload(submission *Submission) {
+	submission.upload.needsNewConnection.Store(true)
+	delete(list.hasLateUpload, submission.workstation)
+	list.restartDeadlines[submission.workstation] = submission.upload.observedAt.Add(list.getGracePeriod())
+}
+
+// awaitsRestartedUpload reports whether restartUpload has closed a connection whose last byte came within the grace
+// period, and its workstation has neither asked again nor been credited.
+func (list *submissionList) awaitsRestartedUpload() bool {
+	for workstation, deadline := range list.restartDeadlines {
+		if list.Host.Now().Before(deadline) && !list.Progress.HasCompleted(protocol.PhaseSubmit, workstation) {
+			return true
+		}
+	}
+	return false
 }
 
 func (gateway *Gateway) startUpload(submission *Submission) {
@@ -115,6 +125,7 @@ func (gateway *Gateway) startUpload(submission *Submission) {
 		stallTimeout:   gateway.TimeoutFactor.Scale(transfer.StallTimeout),
 		startedAt:      gateway.Host.Now(),
 		observedAt:     gateway.Host.Now(),
+		windowStart:    gateway.Host.Now(),
 		sampledAt:      gateway.Host.Now(),
 	}
 	if !gateway.isRemote(submission.hospital) {
