@@ -71,9 +71,8 @@ func (dtype DType) DecodeFloats(values []float64, data []byte) {
 		}
 	case F64:
 		elements := SplitElements[[8]byte](data, len(values))[:len(values)]
-		for index := range values {
-			values[index] = math.Float64frombits(binary.LittleEndian.Uint64(elements[index][:]))
-		}
+		// All supported architectures are little-endian.
+		copy(unsafe.Slice((*[8]byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)), elements)
 	default:
 		panic("safetensors: DecodeFloats on dtype " + dtype)
 	}

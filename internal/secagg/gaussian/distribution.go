@@ -40,6 +40,9 @@ type Distribution struct {
 	// The term of column c is c − columnCount/2 for a height below its threshold, and otherwise that of its alias.
 	thresholds [columnCount]*big.Int
 	columns    [columnCount]column
+	// packedColumns has the layout of a word: the prefix above the alias. It takes half of the L1 cache that columns
+	// would. The prefix of a full column wraps to 0, which is harmless, because that column is its own alias.
+	packedColumns [columnCount]uint32
 }
 
 // column holds the prefix of a threshold and an alias.
@@ -116,6 +119,8 @@ func (distribution *Distribution) fillColumns(masses [columnCount]*big.Int) {
 	}
 	distribution.thresholds = masses
 	for index, threshold := range masses {
-		distribution.columns[index].prefix = uint32(new(big.Int).Rsh(threshold, suffixBits).Uint64())
+		column := &distribution.columns[index]
+		column.prefix = uint32(new(big.Int).Rsh(threshold, suffixBits).Uint64())
+		distribution.packedColumns[index] = column.prefix<<columnBits | uint32(column.alias)
 	}
 }

@@ -10,18 +10,25 @@ import (
 func (distribution *Distribution) FillSamples(samples []int64, source *prg.WordStream) {
 	clear(samples)
 	for range distribution.termCount {
-		for index, word := range source.DrawWords(len(samples)) {
-			selected := int32(word % columnCount)
-			column := distribution.columns[selected]
-			prefix := word >> columnBits
-			if prefix == column.prefix && !distribution.isBelowThreshold(word, source) {
-				selected = column.alias
-			}
-			if prefix > column.prefix {
-				selected = column.alias
-			}
-			samples[index] = samples[index]<<termBits + int64(selected-columnCount/2)
+		words := source.DrawWords(len(samples))
+		count := distribution.appendTermsAVX2(samples, words)
+		distribution.appendTerms(samples[count:], words[count:], source)
+	}
+}
+
+// appendTerms shifts each sample by termBits, and adds the term that its word selects.
+func (distribution *Distribution) appendTerms(samples []int64, words []uint32, source *prg.WordStream) {
+	for index, word := range words {
+		selected := int32(word % columnCount)
+		column := distribution.columns[selected]
+		prefix := word >> columnBits
+		if prefix == column.prefix && !distribution.isBelowThreshold(word, source) {
+			selected = column.alias
 		}
+		if prefix > column.prefix {
+			selected = column.alias
+		}
+		samples[index] = samples[index]<<termBits + int64(selected-columnCount/2)
 	}
 }
 
