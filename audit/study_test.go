@@ -258,6 +258,20 @@ func TestLeadKeepsToItsAuthority(t *testing.T) {
 	})
 }
 
+func TestQueryOfTheLeadKeepsToTheDelegatedConfiguration(t *testing.T) {
+	createQuery := func(configuration membership.Configuration) *studyLog {
+		query := newCreation(newQueryPlan("first", 0, 1, 2))
+		query.Configuration = configuration
+		return newJoinedLog().lead(0, query)
+	}
+	requireStudyVerdicts(t, map[string]*studyLog{
+		"valid":                                 createQuery(membership.Configuration{"rate": "0.5"}),
+		`rate is "0.6", but the terms delegate`: createQuery(membership.Configuration{"rate": "0.6"}),
+		`rate is "", but the terms delegate`:    createQuery(membership.Configuration{"rate": ""}),
+		`do not delegate the key "epochs"`:      createQuery(membership.Configuration{"rate": "0.5", "epochs": "2"}),
+	})
+}
+
 func TestExactQueriesCannotBeSubtracted(t *testing.T) {
 	newLog := func() *studyLog { return newStudyLog(newQueryPlan("first", 0, 1, 2, 3)).join(0, 1, 2, 3) }
 	requireStudyVerdicts(t, map[string]*studyLog{
