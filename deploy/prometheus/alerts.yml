@@ -179,7 +179,7 @@ groups:
           fix: Run 'fedledger doctor', which states the cause and the command that ends it.
 
       - alert: FedledgerPrivacyBudgetLow
-        expr: fedledger_privacy_remaining_rounds <= 10 > 0
+        expr: fedledger_privacy_remaining_rounds <= 10 unless fedledger_own_privacy_obstacle == 1
         labels: {severity: warning}
         annotations:
           summary: "Rounds that still fit the privacy budget: {{ $value }}."

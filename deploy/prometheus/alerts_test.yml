@@ -116,6 +116,8 @@ tests:
       - {series: 'fedledger_privacy_remaining_rounds{instance="healthy"}', values: 11x40}
       - {series: 'fedledger_privacy_remaining_rounds{instance="low-budget"}', values: 10x40}
       - {series: 'fedledger_privacy_remaining_rounds{instance="refusing"}', values: 0x40}
+      - {series: 'fedledger_privacy_remaining_rounds{instance="spent-by-aborts"}', values: 0x40}
+      - {series: 'fedledger_own_privacy_obstacle{instance="spent-by-aborts"}', values: 0x40}
       - {series: 'fedledger_own_suspended{instance="healthy"}', values: 0x40}
       - {series: 'fedledger_own_suspended{instance="suspended"}', values: 1x40}
       - {series: 'fedledger_proposals_awaiting_approval{instance="healthy"}', values: 0x40}
@@ -153,6 +155,7 @@ tests:
           - {labels: '{alertname="FedledgerSuspended", instance="suspended"}', value: 1}
           - {labels: '{alertname="FedledgerPrivacyPolicy", instance="refusing"}', value: 1}
           - {labels: '{alertname="FedledgerPrivacyBudgetLow", instance="low-budget"}', value: 1}
+          - {labels: '{alertname="FedledgerPrivacyBudgetLow", instance="spent-by-aborts"}', value: 1}
           - {labels: '{alertname="FedledgerApprovalRequested", instance="proposal"}', value: 1}
     alert_rule_test:
       - alertname: FedledgerWorkstationLosingCredit

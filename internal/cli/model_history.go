@@ -33,8 +33,9 @@ type modelHistory struct {
 	// Adjustments lists the rounds that were repeated, or whose mean differs from plain federated averaging.
 	Adjustments []adjustmentRow `json:"adjustments,omitempty"`
 	// PrivacyBudget is nil without differential privacy, and BudgetSummary states it as epsilon.
-	PrivacyBudget *differential.Budget `json:"privacy_budget,omitempty"`
-	BudgetSummary string               `json:"privacy_budget_summary,omitempty"`
+	PrivacyBudget *differential.Budget   `json:"privacy_budget,omitempty"`
+	Uncharged     differential.Uncharged `json:"uncharged,omitzero"`
+	BudgetSummary string                 `json:"privacy_budget_summary,omitempty"`
 	// metricNames starts with those of the current settings.
 	metricNames []string
 	// studyFlag selects the study in a command, and is empty for study 0.
@@ -85,7 +86,8 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount, afterRou
 	}
 	if budget := source.opening.Settings.GetBudget(source.opening.SpentRho); budget != nil {
 		history.PrivacyBudget = budget
-		history.BudgetSummary = budget.Describe(source.opening.Settings.GetDelta())
+		history.Uncharged = source.opening.Uncharged
+		history.BudgetSummary = history.Uncharged.DescribeBudget(*budget, source.opening.Settings.GetDelta())
 	}
 	openRound := source.opening.Domain.Round
 	history.LedgerID = source.opening.Domain.Ledger

@@ -55,6 +55,29 @@ func (budget Budget) Describe(delta float64) string {
 		budget.Unit, budget.CountRemainingRounds())
 }
 
+// Uncharged counts the rounds of a study that the ledger's Budget omits.
+type Uncharged struct {
+	// AbortedRho is the sum of round_rho over the aborted rounds with a roster. A workstation pays for each upload.
+	AbortedRho Decimal `json:"aborted_rho"`
+	// NoiselessReleaseCount counts the releases under other policies, from protocol 5 on.
+	NoiselessReleaseCount uint64 `json:"releases_without_noise"`
+}
+
+// CountRemainingRounds returns the rounds that budget leaves a workstation that has uploaded to each aborted round.
+func (uncharged Uncharged) CountRemainingRounds(budget Budget) uint64 {
+	budget.SpentRho += uncharged.AbortedRho
+	return budget.CountRemainingRounds()
+}
+
+// DescribeBudget extends Budget.Describe with the uncharged rounds.
+func (uncharged Uncharged) DescribeBudget(budget Budget, delta float64) string {
+	text := budget.Describe(delta)
+	if count := uncharged.CountRemainingRounds(budget); count < budget.CountRemainingRounds() {
+		text += fmt.Sprintf(", but only %d for a workstation that has uploaded to each aborted round", count)
+	}
+	return fmt.Sprintf("%s. Releases without noise since protocol 5: %d", text, uncharged.NoiselessReleaseCount)
+}
+
 // DescribeEpsilon is Budget.Describe for converted values. No accountant knows whether another policy has released a
 // round, and no epsilon would bound that round.
 func DescribeEpsilon(spentEpsilon, maxEpsilon, delta float64, unit Unit, remainingRoundCount uint64) string {

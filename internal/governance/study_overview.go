@@ -45,7 +45,8 @@ type StudySummary struct {
 	RoundLimit   uint64      `json:"rounds,omitempty"`
 	Model        wire.Digest `json:"model_digest"`
 	// Budget is nil without differential privacy.
-	Budget *differential.Budget `json:"privacy_budget,omitempty"`
+	Budget    *differential.Budget   `json:"privacy_budget,omitempty"`
+	Uncharged differential.Uncharged `json:"uncharged,omitzero"`
 	// DueUnixMillis is the agreed time at which the next round is due, or 0 unless the study is active.
 	DueUnixMillis int64 `json:"due_unix_millis,omitempty"`
 	// RoundSchedule is the result of Membership.ComputeRoundSchedule.

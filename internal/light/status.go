@@ -151,6 +151,7 @@ func (light *Node) GetStatus() *protocol.Status {
 			status.UpgradeHalt = &protocol.UpgradeHalt{IsReady: true}
 		}
 		status.PrivacyBudget = opening.Settings.GetBudget(opening.SpentRho)
+		status.Uncharged = opening.Uncharged
 	}
 	if self, isEnrolled := context.FindGateway(light.self); isEnrolled {
 		status.Hospital = context.Membership.Hospitals[self.GetHospital()].Name

@@ -71,6 +71,7 @@ func (node *Node) GetStatus() *protocol.Status {
 	status.Privacy = string(state.Study.Settings.GetPrivacy())
 	status.PrivacyObstacle = state.Study.DescribePrivacyObstacle(status.Hospital)
 	status.PrivacyBudget = state.GetBudget()
+	status.Uncharged = state.StudyState.GetUncharged(&state.Study.Settings)
 	status.UpdateBits, status.PackingObstacle = state.Study.DescribePacking()
 	status.UpgradeHalt = node.describeUpgradeHalt()
 	status.HasLostLedger = node.firstStart.hasLostLedger

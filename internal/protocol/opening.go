@@ -36,7 +36,8 @@ type Opening struct {
 	// Steps lists the latest rounds that have led to Model, oldest first.
 	Steps []ModelStep `cbor:",omitempty"`
 	// SpentRho is the cost of all earlier releases with differential privacy.
-	SpentRho differential.Decimal `cbor:",omitempty"`
+	SpentRho  differential.Decimal   `cbor:",omitempty"`
+	Uncharged differential.Uncharged `cbor:",omitzero"`
 	// Task is the number of the study's task: that of the round after the one which issued it. It is 0 while the study
 	// cannot train, and in a ledger that has neither a second study nor a training time.
 	Task uint64 `cbor:",omitempty"`

@@ -66,7 +66,8 @@ type Status struct {
 	Privacy         string `json:"privacy,omitempty"`
 	PrivacyObstacle string `json:"privacy_obstacle,omitempty"`
 	// PrivacyBudget is nil without differential privacy.
-	PrivacyBudget *differential.Budget `json:"privacy_budget,omitempty"`
+	PrivacyBudget *differential.Budget   `json:"privacy_budget,omitempty"`
+	Uncharged     differential.Uncharged `json:"uncharged,omitzero"`
 	// UpdateBits and PackingObstacle are the results of membership.Study.DescribePacking for Round.
 	UpdateBits      int    `json:"update_bits,omitempty"`
 	PackingObstacle string `json:"packing_obstacle,omitempty"`

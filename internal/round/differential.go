@@ -89,6 +89,14 @@ func (state *State) GetBudget() *differential.Budget {
 	return state.Study.Settings.GetBudget(spentRho)
 }
 
+// GetUncharged returns zero without differential privacy.
+func (study *StudyState) GetUncharged(settings *membership.Settings) differential.Uncharged {
+	if !settings.IsDifferential() {
+		return differential.Uncharged{}
+	}
+	return differential.Uncharged{AbortedRho: study.AbortedRho, NoiselessReleaseCount: study.NoiselessReleaseCount}
+}
+
 // getLastLowCoverageRound does not count the rounds of other studies toward lowCoverageRoundCount.
 func (context *Context) getLastLowCoverageRound() uint64 {
 	last, previous := context.StudyState.LastLowCoverageRound, context.StudyState.Schedule.PreviousRound
@@ -115,6 +123,9 @@ func (state *State) chargeWorkstations() map[string]differential.Decimal {
 func (state *State) chargeBudget(next *StudyState) {
 	if budget := state.GetBudget(); budget != nil {
 		next.SpentRho = budget.SpentRho
+		if state.Roster != nil && !mayHaveReleased(state.Result) {
+			next.AbortedRho = min(next.AbortedRho+budget.RoundRho, differential.MaxRho)
+		}
 	}
 	if mayHaveReleased(state.Result) {
 		next.ReleaseCount++

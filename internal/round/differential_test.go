@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const testRoundRho differential.Decimal = 305_560
@@ -197,4 +198,33 @@ func TestRoundAbortsIfTheNoiseDoesNotFit(t *testing.T) {
 	if state.Result == nil || !strings.Contains(state.Result.AbortReason, "raise round_rho") {
 		t.Errorf("the result is %+v, expected an abort that names round_rho", state.Result)
 	}
+}
+
+func TestOpeningStatesWhatWorkstationsHavePaidForAbortedRounds(t *testing.T) {
+	counts := repeatValue(1, 4)
+	state := newNoisyFixture(counts, 10)
+	state.StudyState.NoiselessReleaseCount = 7
+	requireAbortedCount := func(event string, count differential.Decimal) {
+		t.Helper()
+		state.openNextRound()
+		opening, err := wire.Decode[protocol.Opening](state.OpeningBytes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := differential.Uncharged{AbortedRho: count * testRoundRho, NoiselessReleaseCount: 7}
+		if opening.Uncharged != expected {
+			t.Errorf("after %s: Uncharged=%+v, expected %+v", event, opening.Uncharged, expected)
+		}
+	}
+	for count := range differential.Decimal(2) {
+		state.sealRoster(listCheckIns(counts))
+		state.closeUploads(func(position int) bool { return position == 0 })
+		requireAbortedCount("an abort at the close", count+1)
+	}
+	state.sealRoster(listCheckIns(counts)[:1])
+	requireAbortedCount("an abort without a roster", 2)
+	state.sealRoster(listCheckIns(counts))
+	state.closeUploads(selectAll)
+	state.executeQuorum(protocol.PayloadResult, protocol.Result{IsModelApplied: true})
+	requireAbortedCount("a release", 2)
 }

@@ -37,6 +37,7 @@ func (view StudyView) Summarize(hospital string) governance.StudySummary {
 	summary.ReleaseCount = view.ReleaseCount
 	summary.Model = view.Model
 	summary.Budget = view.Membership.Settings.GetBudget(view.SpentRho)
+	summary.Uncharged = view.GetUncharged(&view.Membership.Settings)
 	if summary.State == governance.StudyActive && view.Task.Number == 0 && view.Task.Digest != (wire.Digest{}) {
 		summary.State = governance.StudyWaiting
 	}

@@ -184,6 +184,9 @@ func TestLedgerCountsReleasesWithoutNoise(t *testing.T) {
 	ledger.endForChange()
 	ledger.publishRound(1)
 	requireEqual(t, "the count", findLast[auditlog.RoundOpen](ledger, "round_open").NoiselessReleaseCount, 2)
+	view, _ := ledger.Snapshot.GetStudy(1)
+	expected := differential.Uncharged{NoiselessReleaseCount: 2}
+	requireEqual(t, "the summary's count", view.Summarize("h0").Uncharged, expected)
 }
 
 func TestLeadChangesNeitherTheCohortNorItsWeights(t *testing.T) {

@@ -26,6 +26,8 @@ type StudyState struct {
 	Steps []protocol.ModelStep `cbor:",omitempty"`
 	// SpentRho is the cost of all releases with differential privacy. It never decreases.
 	SpentRho differential.Decimal `cbor:",omitempty"`
+	// AbortedRho is that of differential.Uncharged.
+	AbortedRho differential.Decimal `cbor:",omitempty"`
 	// LastLowCoverageRound is the last round whose noise allows for the dropout of f whole hospitals.
 	LastLowCoverageRound uint64 `cbor:",omitempty"`
 	// IsAfterFailure is set from a failed round or investigation until the next published round.
@@ -92,6 +94,7 @@ func (view StudyView) newOpening(domain wire.Domain) protocol.Opening {
 		Acceptances: study.Acceptances, FormerPolicies: study.FormerPolicies,
 		Configuration: study.Configuration, Evaluation: view.Evaluation, Steps: view.Steps, SpentRho: view.SpentRho,
 		Task: view.Task.Number, Terms: study.Terms, Consents: study.Consents,
+		Uncharged: view.GetUncharged(&study.Settings),
 	}
 	if count := len(view.Models); count > 0 {
 		opening.AppliedRoundCount = view.Models[count-1].AppliedRoundCount

@@ -18,7 +18,8 @@ expect_output '2 rounds remain. The noise of a round is as large as the steps of
   fedledger hospital accept-privacy differential --directory west --wait
 for name in {north,south,east,west}-ct; do start_workstation $name; done
 wait_until has_spent 'refused .*max_rho=0.030556595 has no room'
-expect_output 'epsilon 1 of 1 is spent for each workstation' fedledger model history --directory north
+expect_output 'epsilon 1 of 1 is spent for each workstation.*without noise since protocol 5: 0' \
+  fedledger model history --directory north
 expect_output 'privacy: epsilon 1 at delta 1e-05 for each workstation, which excludes 0' audit_log
 
 # The restarted agent keeps its own record, and sets a lower limit than the ledger.

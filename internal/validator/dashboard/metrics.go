@@ -251,6 +251,6 @@ func (sink metricSink) addFoundingStudyMetrics(study *studyObservation, hasSever
 		convertBool(study.obstacle != ""))
 	sink.addGauge("privacy_spent_epsilon", "Epsilon of all releases with noise; +Inf under another policy.",
 		study.computeEpsilon())
-	sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget.",
+	sink.addGauge("privacy_remaining_rounds", "Further releases that fit the privacy budget, less aborted uploads.",
 		study.countAffordableRounds())
 }

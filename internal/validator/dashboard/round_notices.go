@@ -42,7 +42,8 @@ func (notices *noticeList) addPrivacy(study *studyObservation) {
 		if study.countAffordableRounds() <= lowBudgetRoundCount {
 			severity = severityWarning
 		}
-		notices.addNotice(severity, "Privacy budget", "%s.", budget.Describe(study.members.Settings.GetDelta()))
+		notices.addNotice(severity, "Privacy budget", "%s.",
+			study.Uncharged.DescribeBudget(*budget, study.members.Settings.GetDelta()))
 	}
 	if study.obstacle != "" {
 		notices.addNotice(severityCritical, "Privacy policy", "%s.", study.obstacle)

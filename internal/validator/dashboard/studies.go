@@ -51,6 +51,7 @@ func listStudies(inspection *core.Inspection, results []roundResult) (studies []
 	if inspection.Snapshot == nil || len(inspection.Membership.Studies) == 0 {
 		summary := governance.NewStudySummary(inspection.Membership, status.Hospital)
 		summary.Budget = status.PrivacyBudget
+		summary.Uncharged = status.Uncharged
 		addStudy(summary, inspection.Membership, inspection.Evaluation)
 		studies[0].obstacle = status.PrivacyObstacle
 		return studies
@@ -82,13 +83,13 @@ func (study *studyObservation) listTrainingResults() []roundResult {
 	return slices.DeleteFunc(slices.Clone(study.results), roundResult.isInconclusive)
 }
 
-// countAffordableRounds returns the further releases that fit the privacy budget. It is +Inf without one, and if the
-// terms end the study first.
+// countAffordableRounds returns the further releases that fit the privacy budget, which aborted rounds lower for
+// the workstations. It is +Inf without one, and if the terms end the study first.
 func (study *studyObservation) countAffordableRounds() float64 {
 	if study.Budget == nil {
 		return math.Inf(1)
 	}
-	count := study.Budget.CountRemainingRounds()
+	count := study.Uncharged.CountRemainingRounds(*study.Budget)
 	if study.RoundLimit != 0 && study.ReleaseCount+count >= study.RoundLimit {
 		return math.Inf(1)
 	}

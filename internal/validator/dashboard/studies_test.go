@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"os"
@@ -113,6 +114,25 @@ func TestBudgetThatLastsUntilTheLastRoundIsNotLow(t *testing.T) {
 		}}
 		if actual := study.countAffordableRounds(); actual != expected {
 			t.Errorf("rounds=%d gives %v affordable rounds, expected %v", roundLimit, actual, expected)
+		}
+	}
+}
+
+func TestBudgetWarningPrecedesTheEndOfTheWorkstationsBudgets(t *testing.T) {
+	severities := map[differential.Decimal]string{19: "info", 20: "warning", 35: "warning"}
+	for abortedCount, expectedSeverity := range severities {
+		ledger := newTestLedger(t, 4)
+		ledger.status.PrivacyBudget = &differential.Budget{RoundRho: 1, SpentRho: 70, MaxRho: 100}
+		ledger.status.Uncharged = differential.Uncharged{AbortedRho: abortedCount, NoiselessReleaseCount: 7}
+		remainingCount := uint64(30 - min(30, abortedCount))
+		ledger.requireMetrics(t, fmt.Sprint("fedledger_privacy_remaining_rounds ", remainingCount))
+		var notices noticeList
+		inspection := &core.Inspection{Status: &ledger.status, Membership: &ledger.members}
+		notices.addPrivacy(listStudies(inspection, nil)[0])
+		expected := fmt.Sprintf("30 rounds remain, but only %d for a workstation that has uploaded to each aborted "+
+			"round. Releases without noise since protocol 5: 7.", remainingCount)
+		if !strings.HasSuffix(notices[0].Text, expected) || fmt.Sprint(notices[0].Severity) != expectedSeverity {
+			t.Errorf("the notice is %+v, expected the severity %s and %q", notices[0], expectedSeverity, expected)
 		}
 	}
 }
