@@ -71,3 +71,54 @@ What follows from it:
 
 Question: with the [lagging validators](late-validators.md) and the [congested uploads](bug-uploads-congest-the-local-network.md) fixed, and with studies in the code, what binds `six-hundred` and `ten-times`?
 The first fault showed only where some machines are slower than others, and the second scenario needs 480 GB of updates.
+
+The runs are of 02933932, once each, on another set of machines. **These were less contended:** the worst lost 100 to 120 core-seconds of a `six-hundred` round, against 290 to 305,
+and the unchanged unmasking took 6.2 s instead of 11.8. So only the loss of the 35 s of lagging validators belongs to the fix. The limits below use these cores' 18 GB/s, as that phase measured.
+
+| Job | `round_s` of each round | Limit | Ratio | How the limit is counted |
+|---|---|---|---|---|
+| `full-size`, deadline of 8 s | 11.3, 6.2, **6.1**, 6.0 | 1.8 s | 3.4 | Masks 0.4, shards 0.5, unmasking 0.6, commits 0.3 |
+| `standby-silent` | **6.5**, 5.2 | 3.3 s | 2.0 | The same, and 1.5 s to detect the silence |
+| `six-hundred` | 33.5, **28.4** | 13 s | 2.2 | Shards 5.3, beside which the masks' 3.6 fit. Unmasking 6.2, and ordered data with the commits 1.3 |
+| `ten-times`, workstations on a second machine | 107.1, **107.4** | 27 s | 4.0 | 7.6 GB over that link, which carried at most about 3 Gbit/s, take 20 s. Unmasking 6.2, and the rest 1 |
+
+**`ten-times` failed its check:** 5 of 45,622 updates behind healthy validators were late and lost their credit. The others passed. The phases are of the rounds in bold.
+
+| Job and phase | 50% | 90% | Last | Mean | Computing | Stolen | Sending | Receiving | Disk | Waiting | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **`full-size`** | | | | | | | | | | | | |
+| Check-in | 0.39 | 0.47 | 1.09 | 0.41 | 39% | 13% | 14% | 14% | 15% | 48% | Round trips | Slower machines: 47 to 62% stolen |
+| Upload, to the receipt | 2.43 | 2.79 | 4.78 | 1.25 | 53% | 10% | 39% | 36% | 10% | 18% | The commit | One of them: 50% stolen. The next ended at 3.2 |
+| Unmask, after the deadline at 8.98 | 10.04 | 10.05 | 10.13 | 0.80 | 72% | 7% | 8% | 8% | 2% | 22% | Peers' stripes | No tail |
+| **`standby-silent`** | | | | | | | | | | | | |
+| Upload, to the receipt | 3.67 | 4.57 | 4.75 | 2.29 | 34% | 9% | 17% | 16% | 5% | 47% | The detection of silence | A fault, on machines with 23 to 39% stolen |
+| **`six-hundred`** | | | | | | | | | | | | |
+| Check-in | 2.7 | 2.9 | 3.1 | 2.4 | 51% | 8% | 24% | 29% | 9% | 39% | The commit | More work: 134 to 170 workstations |
+| Start of the uploads | 7.1 | 9.5 | 11.9 | 3.9 | 84% | 5% | 0% | 2% | 6% | 26% | | 360 workstations on 8 cores |
+| Upload, to the receipt | 16.2 | 18.2 | 20.8 | 8.1 | 57% | 7% | 75% | 1% | 17% | 16% | | Members' machines, 39% stolen |
+| Recovery, after the deadline at 38.1 | 39.1 | 39.3 | 39.9 | 0.7 | 48% | 11% | 55% | 53% | 2% | 20% | The commit | 38 to 53% stolen |
+| Unmask | 45.4 | 45.4 | 45.4 | 6.2 | 95% | 2% | 3% | 3% | 2% | 4% | | No tail |
+| Aggregate at the gateways | 46.9 | 47.0 | 47.4 | 1.0 | 48% | 9% | 1% | 65% | 11% | 20% | | 38% stolen |
+| **`ten-times`**, on the workstations' machines | | | | | | | | | | | | |
+| Upload, to the receipt | 50.2 | 63.5 | 75.2 | 39.2 | 21% | 6% | 2.1 Gbit/s | 0% | 0% | 22% | Stalled connections | Lost packets: about 12 GB were sent for 7.6 |
+
+| A workstation's time to its receipt | Typical | 99th percentile |
+|---|---|---|
+| `full-size` | 1.5 s | 3.8 s |
+| `standby-silent` | 2.3 s | 3.4 s |
+| `six-hundred` | 13.3 s | 16.9 s |
+| `ten-times` | 23.7 s | 53.1 s |
+
+The percentages of 100 ms samples are uneven where the runner itself is starved, so computing and waiting add up to 110% at the start of the uploads.
+
+## What stands in the way
+
+| Job | Obstacle | Measurement |
+|---|---|---|
+| `foundation` | The slowest link | It is 83 to 97% busy in both directions |
+| `full-size` | One machine that loses half of its cores. Its updates exist nowhere else, so nobody can repeat its work | The median hospital's round takes 3.7 s, and one machine adds 2.0 s to the uploads and 0.5 s to the check-in |
+| `six-hundred` | [Unmasking needs f+1 expansions](unmasking-bound.md). Nine members share each machine's 8 cores and 1 Gbit/s, which real ones do not | 95% computing for 6.2 s. The members' machines compute for 3.9 s and then send 75% of the time: nine batches of 60 MB are 4.3 s on that link |
+| `ten-times` | A lossy, saturated local link still makes workstations repeat uploads | See the table. Validators on 20 machines did not answer the runner for 1 to 7 s |
+
+A copy of `ten-times` with 7 hospitals, at 28fec7ef, took 41 s and lost no credit. One of its links delivered 8.1 GB in 37 s, or 1.75 Gbit/s, with 80,000 retransmitted segments, so the tunnel
+loses much of what TCP sends, and the limit above is too low: at that rate it is 42 s. Its 2,800 workstations logged 410 failed attempts.
