@@ -1,6 +1,6 @@
 # Review of the tests that changed with studies
 
-A model that had not written them read every changed line of the existing tests and of the simulator's checks from 7310012c to 31df5fc4, and
+A model that had not written them read every changed line of the existing tests and of the simulator's checks from 7310012c to 20fbf91f, and
 eight older changes. Of the scenario runner and `promisecheck` it read the result, credit and log checks. A verdict without a change is from reading alone.
 
 ## Since 7310012c
@@ -17,6 +17,8 @@ eight older changes. Of the scenario runner and `promisecheck` it read the resul
 | A query's golden manifest and the Python tests of its sums have a salt tensor | As strict: the sums are unchanged | |
 | The validator's test of metric names skips those of studies | As strict: a test of the dashboard compares those in both directions | |
 | The simulator follows the heartbeats of twins by their key | Looser, and right: a validator cannot tell twins apart, and the documented bound allows a feigned failure one restart | |
+| Two cases of remote chains moved to a test of protocol 4, and the fixtures of `round` have version 5 instead of 0 | Stricter: the limit exists only in earlier protocols, and the other tests now run the current rules | |
+| The largest histogram has `max` 49,998, and a value at `max` has its own bin | As strict: the same number of sums, and the former case remains with wider bins | |
 | Mutations follow moved code | The same bugs | |
 | All others | New signatures, or added cases | |
 
