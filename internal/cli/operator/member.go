@@ -117,11 +117,17 @@ func waitForDelay(ctx context.Context, duration time.Duration) error {
 }
 
 // repeatUntilAgreed repeats ask while the validators disagree or are unavailable.
-func repeatUntilAgreed(ctx context.Context, ask func() (*protocol.Response, error)) (*protocol.Response, error) {
+func repeatUntilAgreed(
+	ctx context.Context, getRound func() uint64, ask func() (*protocol.Response, error),
+) (*protocol.Response, error) {
 	for delay := retryDelay / 4; ; delay = min(2*delay, 8*retryDelay) {
+		round := getRound()
 		response, err := ask()
 		if !errors.Is(err, errNoAgreement) {
 			return response, err
+		}
+		if getRound() != round {
+			delay = retryDelay / 4 // The end of a round voids an attempt, and is no sign of an overload.
 		}
 		if cause := waitForDelay(ctx, delay); cause != nil {
 			return nil, fmt.Errorf("%w: %w", cause, err)
@@ -129,8 +135,11 @@ func repeatUntilAgreed(ctx context.Context, ask func() (*protocol.Response, erro
 	}
 }
 
+// getRound returns the latest round that getOverview has verified.
+func (client *memberClient) getRound() uint64 { return client.gateway.GetTrust().GetLatestRound() }
+
 func (client *memberClient) getOverview(ctx context.Context, request protocol.Request) (*protocol.Response, error) {
-	return repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+	return repeatUntilAgreed(ctx, client.getRound, func() (*protocol.Response, error) {
 		_, err := client.gateway.GetOpening(ctx, 0)
 		if err != nil {
 			return nil, fmt.Errorf("ask the hospital's gateway for the validators: %w", err)
@@ -150,7 +159,7 @@ func (client *memberClient) submitAction(ctx context.Context, action *governance
 	pending := &pendingAction{submission: governance.Submission{Action: *action}, lock: lock}
 	_, _ = cryptorand.Read(pending.submission.Nonce[:]) // It never fails.
 	// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
-	response, err := repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+	response, err := repeatUntilAgreed(ctx, client.getRound, func() (*protocol.Response, error) {
 		return client.orderAction(ctx, pending)
 	})
 	if err != nil {

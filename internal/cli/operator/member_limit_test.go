@@ -29,7 +29,7 @@ func TestMemberDecodesALargeOverviewOnlyIfAnHonestValidatorSendsIt(t *testing.T)
 		}
 		key := ledgertest.DeriveKey(ledgertest.FormatWorkstation(0))
 		client := &memberClient{key: key, gateway: apiclient.New(genesis, transport.Dialer{}, "", hospitals[0].Key)}
-		response, err := repeatUntilAgreed(t.Context(), func() (*protocol.Response, error) {
+		response, err := repeatUntilAgreed(t.Context(), client.getRound, func() (*protocol.Response, error) {
 			return client.askValidators(t.Context(), protocol.Request{Operation: protocol.GetGovernance}, true)
 		})
 		if err != nil {

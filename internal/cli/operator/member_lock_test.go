@@ -117,7 +117,7 @@ func TestResumedCommandDoesNotRepeatAnActionOfAnEndedRound(t *testing.T) {
 		pending.submission.Action.Enroll = []governance.Enrollment{
 			{Name: enrolled.Name, Key: enrolled.Key, MaxSampleCount: enrolled.MaxSampleCount},
 		}
-		_, err := repeatUntilAgreed(ctx, func() (*protocol.Response, error) {
+		_, err := repeatUntilAgreed(ctx, client.member.getRound, func() (*protocol.Response, error) {
 			return client.member.orderAction(ctx, pending)
 		})
 		return err
