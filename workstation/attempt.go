@@ -46,6 +46,18 @@ func (driver *operationDriver) newAttempt(state *failover.Attempt) *attempt {
 	}
 }
 
+// dialSingleAttempt returns an attempt outside any operation, whose connection the caller must close.
+func (client *Client) dialSingleAttempt(ctx context.Context, target validator) (single *attempt, err error) {
+	single = &attempt{client: client, target: target}
+	if !single.isAtOwnGateway() {
+		err = client.confirmEpoch(ctx)
+	}
+	if err == nil {
+		single.connection, err = client.pool.dial(ctx, target)
+	}
+	return single, err
+}
+
 // runAttempt connects if necessary and runs one exchange. The caller must pass its error to reportEnd.
 func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (value T, err error) {
 	client := attempt.client
@@ -69,7 +81,9 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 	}
 	if attempt.state.FollowsStall() {
 		client.rollback.isExcluded.Store(false)
-		client.logger.Warn("validator is slow, trying another", attempt.listLogAttributes()...)
+		if !attempt.driver.spansOtherRounds {
+			client.logger.Warn("validator is slow, trying another", attempt.listLogAttributes()...)
+		}
 	}
 	value, err = run(ctx, attempt)
 	_ = client.saveTrust() // WaitForRound tries again, and reports a failure before the next check-in.

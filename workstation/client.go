@@ -280,6 +280,7 @@ func (client *Client) newWaitOperation(name string, round uint64, task *Task) op
 	options := operation{name: name, round: round, stallTimeout: client.getRoundTimeout(), watchesForRollback: true}
 	if task != nil {
 		options.stallTimeout += task.GetTrainingTime()
+		options.spansOtherRounds = true
 	}
 	return options
 }

@@ -29,6 +29,8 @@ type operation struct {
 	isDownload bool
 	// watchesForRollback is for the waits between rounds. Beside a transfer, the checks would add to an overload.
 	watchesForRollback bool
+	// spansOtherRounds is for the wait of a task. Its timeout shows no fault, as when the study is paused.
+	spansOtherRounds bool
 	// proveRefusal, if not nil, asks a validator that refused for a certified entry that settles the
 	// operation. It returns nil for a proven success, an *OutcomeError, or any other error if nothing is proven.
 	proveRefusal func(ctx context.Context, attempt *attempt) error
@@ -123,6 +125,9 @@ func runWithFailover[T any](ctx context.Context, client *Client, options operati
 			cancelers[attempt.target] = cancel
 			if options.watchesForRollback {
 				workers.Go(func() { client.watchForRollback(ctx, attempt.target) })
+			}
+			if options.spansOtherRounds {
+				workers.Go(func() { attempt.extendDuringOtherRounds(ctx) })
 			}
 			workers.Go(func() {
 				defer cancel()

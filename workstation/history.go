@@ -101,12 +101,7 @@ func (client *Client) selectHistorySources() []validator {
 // fetchPrefixes repeats its request for as long as source proves further pins. It bypasses the failover, because a
 // gateway that lacks a prefix still earns credit.
 func (client *Client) fetchPrefixes(ctx context.Context, source validator, round uint64) {
-	single := &attempt{client: client, target: source}
-	if !single.isAtOwnGateway() && client.confirmEpoch(ctx) != nil {
-		return
-	}
-	var err error
-	single.connection, err = client.pool.dial(ctx, source)
+	single, err := client.dialSingleAttempt(ctx, source)
 	if err != nil {
 		return
 	}

@@ -128,6 +128,11 @@ func (attempt *Attempt) RecordQueueProgress(now time.Time) {
 	}
 }
 
+// RenewTimeout reports that the gateway has proven progress, and gives it Request.Timeout again.
+func (attempt *Attempt) RenewTimeout(now time.Time) {
+	attempt.extendDeadline(now, attempt.operation.request.Timeout)
+}
+
 // RecordUploadStart reports that the gateway has accepted the update.
 func (attempt *Attempt) RecordUploadStart(now time.Time) {
 	attempt.isAccepted = true

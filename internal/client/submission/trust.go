@@ -149,6 +149,8 @@ type Opening struct {
 	Digest wire.Digest
 	// PreviousRound is the result of GetPreviousRound. VerifyTask leaves it 0.
 	PreviousRound uint64
+	// OpenStudy is the study of the round, also in a public opening. VerifyTask leaves it 0.
+	OpenStudy membership.StudyID
 }
 
 // GetPreviousRound returns the previous round of the study of an entry of round, or 0.
@@ -200,7 +202,7 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 		trust.revision++
 	}
 	previousRound := GetPreviousRound(entry.RoundStudy, entry.Round)
-	return &Opening{Opening: *opening, Digest: digest, PreviousRound: previousRound}, nil
+	return &Opening{Opening: *opening, Digest: digest, PreviousRound: previousRound, OpenStudy: entry.Study}, nil
 }
 
 // VerifyResult verifies the answer to protocol.GetResult for round.
