@@ -65,7 +65,7 @@ def _read_csv(path: Path, sources: Collection[str], encoding: str) -> pd.DataFra
     ).slice(1)
     if line_count > len(table):
         _check_quotes(path, encoding, delimiter)
-    table = table.slice(0, _count_used_rows(table))
+    _check_empty_rows(table)
     frame: pd.DataFrame = table.select(positions).to_pandas(types_mapper=pd.ArrowDtype)
     frame = frame.set_axis([names[position] for position in positions], axis="columns")
     return frame.set_axis(range(2, len(table) + 2))
@@ -82,11 +82,12 @@ def _check_quotes(path: Path, encoding: str, delimiter: str) -> None:
             raise DataError(f"row {row_count + 1}: a cell starts with a quote, but does not end with one") from error
 
 
-def _count_used_rows(table: pa.Table) -> int:
-    """Exclude the empty rows at the end, which spreadsheets write. Another empty row may or may not be a patient."""
+def _check_empty_rows(table: pa.Table) -> None:
+    """Refuse a row of empty cells. A spreadsheet writes one for an unused row, and for a patient without any value."""
     has_text = [pyarrow.compute.not_equal(pyarrow.compute.utf8_trim_whitespace(column), "") for column in table.columns]
-    is_used = functools.reduce(pyarrow.compute.or_, has_text).to_numpy()
-    row_count = int(is_used.sum())
-    if not is_used[:row_count].all():
-        raise DataError(f"row {is_used.argmin() + 2} is empty; delete it, or write NA in it if it is a patient")
-    return row_count
+    is_empty = ~functools.reduce(pyarrow.compute.or_, has_text).to_numpy()
+    if is_empty.any():
+        raise DataError(
+            f"row {is_empty.argmax() + 2} is empty; delete it, or write NA in it if it is a patient "
+            f"(empty rows: {is_empty.sum()})"
+        )

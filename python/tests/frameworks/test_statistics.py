@@ -64,7 +64,7 @@ def test_frames_give_the_sums_of_go(convert: Callable[[pd.DataFrame], pd.DataFra
         (ROWS.replace(",", "\t"), "utf-16", "."),
         (ROWS.replace(",", ";").replace(".", ","), "cp1252", ","),
         (ROWS.replace(",", " , ").replace(",  ,", ",NA,").lower(), "utf-8", "."),
-        (ROWS + "\n" + "," * 10 + "\n  \n", "utf-8", "."),
+        (ROWS + "\n\r\n  \n", "utf-8", "."),
         (read_frame().assign(note='two\nlines, "quoted"').to_csv(), "utf-8", "."),
         (read_frame().astype({"died": float, "predicted": bool}).to_csv(quoting=1), "utf-8", "."),
     ],
@@ -126,9 +126,27 @@ def test_missing_value_in_the_only_column_is_not_dropped(text: str, tmp_path: Pa
         read_table(tmp_path / "rows", ["age"])
 
 
-@pytest.mark.xfail(reason="it looks like a spreadsheet's unused row", raises=AssertionError, strict=True)
-def test_last_patient_without_any_value_is_counted(tmp_path: Path) -> None:
-    pd.DataFrame({"age": [50, None], "sex": ["F", None]}).to_csv(tmp_path / "rows", index=False)
+# A spreadsheet's unused row and a patient without any value have the same bytes.
+@pytest.mark.parametrize(
+    "text",
+    [
+        pd.DataFrame({"age": [50, None], "sex": ["F", None]}).to_csv(index=False),
+        pd.DataFrame({"age": [50, None]}).to_csv(index=False),
+        "\ufeffage;sex\r\n50;F\r\n;\r\n;\r\n",
+        'age,sex\n50,F\n"", ',
+        "age\r\n50\r\n\r\n",
+    ],
+    ids=range(5),
+)
+def test_empty_last_row_is_refused(text: str, tmp_path: Path) -> None:
+    (tmp_path / "rows").write_bytes(text.encode())
+    with pytest.raises(DataError, match="row 3 is empty"):
+        read_table(tmp_path / "rows", ["age"])
+
+
+@pytest.mark.parametrize("text", ["age,sex\n50,F\nNA,\n", "id,age\n1,50\n2,\n", "age\n50\nNA"])
+def test_last_patient_without_any_value_is_counted(text: str, tmp_path: Path) -> None:
+    (tmp_path / "rows").write_text(text)
     assert len(read_table(tmp_path / "rows", ["age"])) == 2
 
 
