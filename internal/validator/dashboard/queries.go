@@ -33,6 +33,10 @@ func listAnsweredQueryNames(inspection *core.Inspection) (names []string) {
 func (handler *handler) serveQuery(writer http.ResponseWriter, request *http.Request) {
 	name := request.URL.Query().Get("name")
 	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
+		if inspection.Status.IsLightGateway {
+			return newTextResponse(http.StatusConflict, "a light gateway stores no answers; run "+
+				"'fedledger query result NAME' for a query that this hospital has joined")
+		}
 		studies := listAnsweredQueries(inspection)
 		index := slices.IndexFunc(studies, func(study round.StudyView) bool {
 			return study.Membership.GetName() == name

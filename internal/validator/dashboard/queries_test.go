@@ -88,3 +88,12 @@ func TestQueriesInBrowser(t *testing.T) {
 	browser.WaitForText(ctx, t, "#query-note", "The values have noise")
 	checkElements()
 }
+
+func TestLightGatewayDoesNotDenyAJoinedQuery(t *testing.T) {
+	ledger := newQueryLedger(t)
+	ledger.restartAsLightGateway()
+	status, body := ledger.sendRequest(t, http.MethodGet, "localhost", "/api/query?name=cohort")
+	if expected := "fedledger query result"; status != http.StatusConflict || !strings.Contains(body, expected) {
+		t.Errorf("status %d with body %q, expected %d with %q", status, body, http.StatusConflict, expected)
+	}
+}
