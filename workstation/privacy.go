@@ -8,6 +8,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/query"
 )
 
 // privacyRules decides under which policies a client checks in.
@@ -45,6 +46,11 @@ func (client *Client) checkPrivacy(opening *submission.Opening, name string) err
 	source.Workstation = name
 	if err := client.trust.CheckAcceptance(opening, source); err != nil {
 		return err
+	}
+	if terms := opening.Terms; terms != nil && terms.Query != nil {
+		if _, err := query.DecodeWithManifest(terms.Query.Definition, terms.Manifest); err != nil {
+			return err
+		}
 	}
 	privacy := string(opening.Settings.GetPrivacy())
 	switch allowed := client.privacy.allowed; {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,8 +24,9 @@ import (
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/query"
 	"tavora.example/fedledger/internal/testing/memorynet"
+	"tavora.example/fedledger/internal/testing/querytest"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
@@ -67,8 +69,7 @@ func (cluster *studyCluster) createStudy(
 	file, err = manifest.Canonicalize(file)
 	requireNoError(cluster.t, err)
 	if plan.Query != nil {
-		sums := model.TensorSpec{Name: "count", DType: safetensors.I64, Shape: []int{1}, Rule: model.Summed, Bound: 1}
-		manifest = &model.Manifest{Tensors: []model.TensorSpec{sums}, MaxRowCount: 10}
+		manifest = parseAgeQuery(100).NewManifest()
 		file = manifest.NewZeroFile()
 	}
 	values := map[string]string{"privacy": "exact", "norm_limit": fmt.Sprint(testNormLimit)}
@@ -484,21 +485,65 @@ func TestSecondDirectoryWithTheSameKeyHasNoNewBudget(t *testing.T) {
 	})
 }
 
+func parseAgeQuery(maxAge int) *query.Definition {
+	return querytest.Parse(fmt.Sprintf("%squestions = [{kind = 'summary', columns = ['age']}]\n"+
+		"columns.age = {min = 0, max = %d, decimals = 0}", querytest.Exact, maxAge))
+}
+
+// createAgeQuery pairs definition with the manifest of parseAgeQuery(100).
+func (cluster *studyCluster) createAgeQuery(definition []byte, joinedIndexes ...int) {
+	genesis, err := cluster.layout.LoadGenesis()
+	requireNoError(cluster.t, err)
+	terms := &membership.Query{Definition: definition}
+	for _, enrolled := range genesis.Membership.Workstations {
+		terms.Workstations = append(terms.Workstations, enrolled.Name)
+	}
+	cluster.createStudy(membership.Plan{Name: "ages", RoundLimit: 1, Query: terms},
+		map[string]string{"training_time": testTrainingTime.String()}, nil, joinedIndexes...)
+}
+
+// writeAgeTrainer returns the configuration of a command that sends the sums of one row.
+func writeAgeTrainer(t *testing.T) string {
+	definition := parseAgeQuery(100)
+	sums := querytest.ComputeSums(definition, []querytest.Row{{"age": "70"}})
+	path := filepath.Join(t.TempDir(), "sums")
+	requireNoError(t, os.WriteFile(path, querytest.EncodeSums(definition, sums), 0o600))
+	return fmt.Sprintf("[studies.ages]\ncommand = ['sh', '-c', 'cp %q \"$FEDLEDGER_OUTPUT\"']", path)
+}
+
+// The hospitals sign their consents without the check of 'study join'.
+func TestAgentRefusesAQueryWhoseManifestIsNotThatOfItsDefinition(t *testing.T) {
+	otherTables := parseAgeQuery(100)
+	otherTables.Tables[0].Terms[1] = []int{0}
+	for expected, definition := range map[string]*query.Definition{
+		"manifest is not that of its definition": parseAgeQuery(120),
+		"tables are not those of its questions":  otherTables,
+	} {
+		t.Run(expected, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster := newStudyCluster(t)
+				cluster.createAgeQuery(definition.Encode(), 0, 1, 2, 3)
+				for index := range hospitalCount {
+					cluster.appendConfig(index, writeAgeTrainer(t))
+					cluster.startStudyAgent(index, Options{})
+				}
+				time.Sleep(3 * testTrainingTime)
+				if records := cluster.listRecords(0, "ages", workstation.OutcomeFinalized); len(records) > 0 {
+					t.Fatalf("round %d has credited the workstation, expected no contribution", records[0].Round)
+				}
+				cluster.waitForState(0, "ages", expected)
+			})
+		})
+	}
+}
+
 func TestQueryDoesNotWaitForTheTrainerOfAnotherStudy(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newStudyCluster(t)
 		cluster.createStudy(membership.Plan{Name: "lung"}, map[string]string{"training_time": "1h"}, nil, 0, 1, 2, 3)
-		genesis, err := cluster.layout.LoadGenesis()
-		requireNoError(t, err)
-		query := &membership.Query{Definition: []byte("{}")}
-		for _, enrolled := range genesis.Membership.Workstations {
-			query.Workstations = append(query.Workstations, enrolled.Name)
-		}
-		cluster.createStudy(membership.Plan{Name: "ages", RoundLimit: 1, Query: query},
-			map[string]string{"training_time": testTrainingTime.String()}, nil, 0, 1, 2)
+		cluster.createAgeQuery(parseAgeQuery(100).Encode(), 0, 1, 2)
 		for index := range hospitalCount {
-			cluster.appendConfig(index, "[studies.lung]\n[studies.ages]\n"+
-				`command = ['sh', '-c', 'cp "$FEDLEDGER_INPUT" "$FEDLEDGER_OUTPUT"']`)
+			cluster.appendConfig(index, "[studies.lung]\n"+writeAgeTrainer(t))
 			cluster.startStudyAgent(index, Options{})
 			_, _, err := cluster.connectTrainer(index, "lung").fetchTask(t.Context(), 0)
 			requireNoError(t, err)

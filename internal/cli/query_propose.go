@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -145,17 +144,12 @@ func listQuerySettings(file *query.File) (map[string]string, error) {
 	return defaults.ExpandBudget(values, 0)
 }
 
-// decodeQuery returns the definition of terms, or nil for another study. The ledger does not read a definition, so only
-// this check tells a hospital that the noise covers a row, and that the sums are those of the questions.
+// decodeQuery returns the definition of terms, or nil for another study.
 func decodeQuery(terms *membership.Query, manifest wire.Digest) (*query.Definition, error) {
 	if terms == nil {
 		return nil, nil
 	}
-	definition, err := query.Decode(terms.Definition)
-	if err == nil && wire.HashBytes(wire.Encode(definition.NewManifest())) != manifest {
-		return nil, errors.New("the query's manifest is not that of its definition")
-	}
-	return definition, err
+	return query.DecodeWithManifest(terms.Definition, manifest)
 }
 
 // describeStudyPrivacy is describePrivacy for a study with plan, which may be nil.

@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -123,6 +124,16 @@ func Decode(encoding []byte) (*Definition, error) {
 		return nil, errors.New("the query's definition is not canonical, or its tables are not those of its questions")
 	}
 	return definition, nil
+}
+
+// DecodeWithManifest also requires that manifest is the digest of the definition's manifest. The ledger does not read a
+// definition, so only this check shows that the noise covers a row, and that the sums are those of the questions.
+func DecodeWithManifest(encoding []byte, manifest wire.Digest) (*Definition, error) {
+	definition, err := Decode(encoding)
+	if err == nil && wire.HashBytes(wire.Encode(definition.NewManifest())) != manifest {
+		return nil, errors.New("the query's manifest is not that of its definition")
+	}
+	return definition, err
 }
 
 // compile validates definition and sets its derived fields.
