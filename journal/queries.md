@@ -11,7 +11,7 @@ The ledger added integers exactly, but every tensor was a clipped, weighted mean
 | Python implements each kind of question | Rejected on paper: two layouts that can drift apart |
 | Go compiles the questions to tables of axes and products, and the trainer only sums those | Chosen. The trainer names no statistic. `query.Decode` compiles again and requires the same bytes, and both languages' tests read one golden file |
 
-The ledger does not read a definition, so a proposer could pair it with a manifest whose bounds are too low for the noise. `study join` refuses that.
+The ledger does not read a definition, so a proposer could pair it with a manifest whose bounds are too low for the noise. `study join` refuses that, and so does each workstation, because another program can sign a consent.
 
 Bins use the unrounded value, or a score of 0.4996 would pass a threshold of 0.5. Edges take the column's float type, because 0.7 in float32 is below 0.7 in float64.
 The CSV reader of pandas fills a short row with missing values, so the file goes through Arrow's. A line of only delimiters would have counted as a patient.
@@ -36,6 +36,22 @@ Intervals are percentiles of 999 replicates, each with the noise added again. Ce
 and 100 trials, 32 kinds of statistics had a coverage of 0.933 to 0.980. Quantiles, median survival and AUROC had 1.000, because their intervals also cover the bins.
 The log-rank test adds the simulated covariance of the noise to its own. It rejected 3 of 200 true null hypotheses at 5%, so it is conservative. Pearson's test is omitted under noise.
 
+### Small groups
+
+A ratio has an interval only if at most 24 replicates leave it undefined. For a group about as large as its noise, that selects the releases in which noise has raised the
+divisor. All figures have a deviation of 24. The first three rows count intervals that hold the exact value, among those shown.
+
+| Statistic | Before | After | Change |
+|---|---|---|---|
+| Greenwood's standard error, 150 rows | 30 of 45 | 45 of 45 | If any replicate is undefined, the interval spans all others. This one then has no upper bound |
+| Survival, 150 rows; a ROC curve's specificity, 150 rows | 60 of 69; 14 of 20 | 69 of 69; 20 of 20 | The same wider interval |
+| Median survival, two arms with 10 rows in all | 106 of 120 | 120 of 120 | An undefined curve had counted as one that stays above a half. It now gives a lower bound |
+| False rejections of the log-rank test at 5%, with arms of 4,950, 50 and 0 | 23 of 200 | 10 of 200 | Clamping the numbers at risk had overstated a small arm's expected events. The scores now use them unclamped |
+
+With the wider interval alone, the standard error of arms of 5 and 25 patients held in 3 of 8 cases, hence the missing upper bound. The unbiased scores alone rejected 1 of 200
+true null hypotheses for two equal arms. Differences of replicates with opposite noise remove part of the overstated variance, and give 2 of 200, so the test stays conservative.
+The other statistics were checked with 10 to 1,500 rows in 60 releases each. Shares of a confusion matrix with 10 or 50 rows are shown in at most 15% of releases, too few to measure their coverage.
+
 ## Small cells
 
 | Option | Result |
@@ -48,8 +64,13 @@ The log-rank test adds the simulated covariance of the noise to its own. It reje
 In 10 cohorts with all totals and means around a group of 3 patients aged 70, the export also fitted 3 to 9 group sizes, and a range of at least 15 years. That is a test, not a proof.
 The first version of that test required that a neighbouring count and an age 10 years away fit too. 9 of 40 cohorts failed it at the edge of a rounding step, and it was replaced by the search over all sizes and ages.
 
+A second model reproduced those 9. Both versions keep the other 400 rows fixed, so they describe a reader who knows all of them. For that reader the leak is real: in the worst cohort
+only 3 or 4 patients aged 67 to 74 fit. Any deterministic rounding has such edges. The test now also models a reader of the export alone, by searching for other rows with the same export.
+In all 40 cohorts, 2 and 4 patients fit, and so does the age 60 or 80. A draft required both ages, and one cohort failed it: its three variances lie near edges, and the width of
+an interval bounds one of them further, which by a rough calculation excludes 80. So an export can bound a small group's distance from the mean.
+
 A survival curve computed from banded counts was wrong twice. Bands rounded down gave a curve up to 0.12 too high, and curves from the bands' limits did not bound the true one.
-The export now rounds the true curve.
+The export now rounds the true curve. Its steps grow as the number at risk falls, which let it rise from 0.2 to 0.3, so each estimate is limited to the earlier ones.
 
 ## Measurements
 

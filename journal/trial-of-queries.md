@@ -20,7 +20,7 @@ Each has a test that failed before the fix.
 | `True` was a number in Parquet, and an error in CSV | | It is 1 in both |
 
 The first check for quotes searched each cell for a line break. In one profile of 3 million rows, Arrow's compute functions then took 7.4 of 12.9 s, so it counts lines instead.
-Counting an empty row as a patient, as pandas does, would have been as silent as dropping it. One at the end of a file is still dropped, because spreadsheets write those.
+Counting an empty row as a patient, as pandas does, would have been as silent as dropping it. One at the end of a file was still dropped, because spreadsheets write those. It is now an error too, because a last patient without values has the same bytes.
 
 ## Checked
 
@@ -42,7 +42,7 @@ Counting an empty row as a patient, as pandas does, would have been as silent as
 ## Left
 
 - With 300 rows, noise hides nearly all of Greenwood's standard errors, and only 61% of the 81 that remained held the exact value. The likely cause is selection:
-  one is shown only where the noise has raised the number at risk.
+  one is shown only where the noise has raised the number at risk. That was [fixed later](queries.md#small-groups).
 - An export without a small cell is exact, so two questions with close edges can differ by one patient. The manual says so.
 - A German `1.234` reads as 1.234 without `--decimal-mark`, and a row of totals within the bounds counts as a patient.
 - Both open issues of [the review](review-of-studies.md#open) stay. A deadline needs a due time for a study without a task. Binding a cohort at a hospital's consent

@@ -82,8 +82,14 @@ func TestLargestQueriesAreAccepted(t *testing.T) {
 	}
 	querytest.Parse(fmt.Sprintf("%squestions = [{kind = 'covariance', columns = [%s]}]\n[columns]\n%s",
 		querytest.Exact, strings.Join(names, ","), strings.Join(columns, "\n")))
-	querytest.Parse(querytest.Exact + "questions = [{kind = 'histogram', columns = ['x']}]\n" +
-		"columns.x = {min = 0, max = 49_998, decimals = 0, bin_width = 1}")
+	// The values from 0 to 49,998 and the missing ones have 50,000 counts.
+	const histogram = querytest.Exact + "questions = [{kind = 'histogram', columns = ['x']}]\n" +
+		"columns.x = {min = 0, max = %d, decimals = 0, bin_width = 1}"
+	querytest.Parse(fmt.Sprintf(histogram, 49_998))
+	_, _, err := query.ParseFile("query.toml", fmt.Appendf(nil, histogram, 49_999))
+	if expected := "more than 50000 sums"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v for one more bin, expected %q", err, expected)
+	}
 }
 
 // A table of other columns than its question's would release what no approver has read.

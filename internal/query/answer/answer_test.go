@@ -15,7 +15,6 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/querytest"
 )
 
@@ -218,10 +217,8 @@ columns."@x".categories = ['-2;=3,"4"']`, []querytest.Row{{"@x": `-2;=3,"4"`}}, 
 	}
 }
 
-// The query gives a reader every total and mean around the small group. Still, cohorts whose small groups differ in
-// size and in their mean must give the same export.
-func TestExportDoesNotGiveASmallCellBack(t *testing.T) {
-	const content = `questions = [
+// smallCellQuery gives a reader every total and mean around the group X.
+const smallCellQuery = `questions = [
 	{name = "all", kind = "summary", columns = ["age"]},
 	{name = "by sex", kind = "summary", columns = ["age"], by = ["sex"]},
 	{name = "total", kind = "count"},
@@ -229,32 +226,83 @@ func TestExportDoesNotGiveASmallCellBack(t *testing.T) {
 ]
 columns = {age = {min = 18, max = 100, decimals = 0}, sex.categories = ["F", "M", "X"]}
 `
+
+func drawRowsOutsideSmallCell(seed uint64) []querytest.Row {
+	rows := drawRows(seed, 400+int(seed))
+	for index, row := range rows {
+		rows[index] = querytest.Row{"age": row["age"], "sex": map[bool]string{true: "F", false: "M"}[row["sex"] == "F"]}
+	}
+	return rows
+}
+
+// exportWithSmallCell adds count rows of the group X with age to rows.
+func exportWithSmallCell(rows []querytest.Row, count, age int) string {
+	small := slices.Repeat([]querytest.Row{{"sex": "X", "age": fmt.Sprint(age)}}, count)
+	return string(answerExactly(smallCellQuery, slices.Concat(rows, small), true).FormatCSV())
+}
+
+// A reader of the export knows no row. Both neighboring counts, and an age at a distance of 10 years, must fit the
+// export together with some other rows. The variances can exclude the other age (journal/queries.md).
+func TestExportDoesNotGiveASmallCellBack(t *testing.T) {
+	for seed := range uint64(40) {
+		rows := drawRowsOutsideSmallCell(seed)
+		expected := exportWithSmallCell(rows, 3, 70)
+		if !strings.Contains(expected, "each sex,count,sex=X,all,count,,1,9,true") {
+			t.Fatalf("the small count is not suppressed:\n%s", expected)
+		}
+		random := rand.New(rand.NewPCG(seed, 1))
+		hasEqualExport := func(count, age int) bool {
+			for range 2000 {
+				// Up to three rows near age offset the cell's change of age, up to three get any age, and the number
+				// of rows changes by at most one.
+				changed := append(slices.Clone(rows), rows[random.IntN(len(rows))])
+				remainingCount := random.IntN(4)
+				for _, index := range random.Perm(len(rows)) {
+					if rowAge := int(querytest.ParseNumber(rows[index]["age"])); remainingCount > 0 &&
+						rowAge >= age-5 && rowAge <= age+5 {
+						changed[index] = querytest.Row{"age": fmt.Sprint(rowAge + 70 - age), "sex": rows[index]["sex"]}
+						remainingCount--
+					}
+				}
+				for range random.IntN(4) {
+					index := random.IntN(len(rows))
+					changed[index] = querytest.Row{"age": fmt.Sprint(18 + random.IntN(83)), "sex": rows[index]["sex"]}
+				}
+				random.Shuffle(len(changed), func(left, right int) {
+					changed[left], changed[right] = changed[right], changed[left]
+				})
+				if exportWithSmallCell(changed[random.IntN(3):], count, age) == expected {
+					return true
+				}
+			}
+			return false
+		}
+		if !hasEqualExport(2, 70) || !hasEqualExport(4, 70) {
+			t.Errorf("seed %d: the export excludes the count 2 or 4", seed)
+		}
+		if !hasEqualExport(3, 60) && !hasEqualExport(3, 80) {
+			t.Errorf("seed %d: the export excludes the ages 60 and 80", seed)
+		}
+	}
+}
+
+// A reader who knows all other rows can narrow the cell down, because any rounding has edges. In these cohorts another
+// count and another age must still fit.
+func TestExportAndAllOtherRowsFitSeveralSmallCells(t *testing.T) {
 	for seed := range uint64(10) {
-		rows := drawRows(seed, 400+int(seed))
-		for _, row := range rows {
-			row["sex"] = map[bool]string{true: "F", false: "M"}[row["sex"] == "F"]
-		}
-		export := func(count, age int) string {
-			small := slices.Repeat([]querytest.Row{{"sex": "X", "age": fmt.Sprint(age)}}, count)
-			return string(answerExactly(content, slices.Concat(rows, small), true).FormatCSV())
-		}
-		actual := export(3, 70)
-		if !strings.Contains(actual, "each sex,count,sex=X,all,count,,1,9,true") {
-			t.Fatalf("the small count is not suppressed:\n%s", actual)
-		}
-		var counts, ages []int
+		rows := drawRowsOutsideSmallCell(seed)
+		expected := exportWithSmallCell(rows, 3, 70)
+		var hasOtherCount, hasOtherAge bool
 		for count := 1; count < 10; count++ {
-			for age := 20; age <= 100; age += 5 {
-				if export(count, age) == actual {
-					counts = append(counts, count)
-					ages = append(ages, age)
+			for age := 20; age <= 100 && (!hasOtherCount || !hasOtherAge); age += 5 {
+				if exportWithSmallCell(rows, count, age) == expected {
+					hasOtherCount = hasOtherCount || count != 3
+					hasOtherAge = hasOtherAge || age != 70
 				}
 			}
 		}
-		t.Logf("seed %d: counts %v, ages %d to %d", seed, slices.Compact(slices.Clone(counts)), slices.Min(ages),
-			slices.Max(ages))
-		if slices.Min(counts) == slices.Max(counts) || slices.Min(ages) == slices.Max(ages) {
-			t.Errorf("seed %d: only the counts %v and ages %v give the export, expected several", seed, counts, ages)
+		if !hasOtherCount || !hasOtherAge {
+			t.Errorf("seed %d: another count fits: %t, another age fits: %t", seed, hasOtherCount, hasOtherAge)
 		}
 	}
 }
@@ -390,30 +438,89 @@ func TestNoisyLogRankKeepsItsLevelAndHasPower(t *testing.T) {
 	}
 }
 
-func TestNoisyStandardErrorOfASmallGroupKeepsItsCoverage(t *testing.T) {
+// Noise hides most ratios of a small group, so the coverage is that of the intervals that remain.
+func TestNoisyIntervalsOfASmallGroupKeepTheirCoverage(t *testing.T) {
 	const content = `questions = [{kind = "survival", columns = ["days", "died"], positive = 1}]
 columns = {days = {min = 0, max = 1500, decimals = 0, bin_width = 150}, died.categories = [0, 1]}
 `
-	rows := drawRows(1, 150)
-	exact := indexValues(answerExactly(content, rows, false))
 	definition := querytest.Parse(querytest.Differential + content)
-	sums := querytest.ComputeSums(definition, rows)
-	var shownCount, coveredCount float64
-	for trial := range 100 {
-		result := querytest.NewNoisyResult(definition, sums, 24, newRandom(-1-trial))
-		for name, value := range indexValues(querytest.RequireValue(Compute(definition, result, true))) {
-			if expected := exact[name].Estimate; path.Base(name) == "standard_error" && value.HasInterval() {
-				shownCount++
-				if value.Low <= expected && expected <= value.High {
-					coveredCount++
+	for rowCount, trialCount := range map[int]int{5: 300, 150: 100} {
+		rows := drawRows(1, rowCount)
+		exact := indexValues(answerExactly(content, rows, false))
+		sums := querytest.ComputeSums(definition, rows)
+		shownCounts := map[string]float64{}
+		coveredCounts := map[string]float64{}
+		for trial := range trialCount {
+			result := querytest.NewNoisyResult(definition, sums, 24, newRandom(-1-trial))
+			for name, value := range indexValues(querytest.RequireValue(Compute(definition, result, true))) {
+				if expected, isFound := exact[name]; isFound && !math.IsNaN(expected.Estimate+value.Low) {
+					shownCounts[path.Base(name)]++
+					if value.Low <= expected.Estimate && expected.Estimate <= value.High {
+						coveredCounts[path.Base(name)]++
+					}
 				}
 			}
 		}
-	}
-	knownissue.ExpectFailure(t, "a small group's noisy standard error has too narrow an interval", func() error {
-		if coveredCount < 0.85*shownCount {
-			return fmt.Errorf("%g of %g intervals hold the exact value, expected 95%%", coveredCount, shownCount)
+		for _, name := range []string{"survival", "standard_error", "median"} {
+			t.Logf("%d rows, %s: %g of %g", rowCount, name, coveredCounts[name], shownCounts[name])
+			if shownCounts[name] == 0 || coveredCounts[name] < 0.9*shownCounts[name] {
+				t.Errorf("%d rows: %g of %g intervals of %s hold the exact value, expected 95%%", rowCount,
+					coveredCounts[name], shownCounts[name], name)
+			}
 		}
-		return nil
-	})
+	}
+}
+
+func TestMedianOfAnUndefinedCurveHasOnlyALowerBound(t *testing.T) {
+	definition := querytest.Parse(querytest.Differential + survivalQuery)
+	sums := querytest.ComputeSums(definition, []querytest.Row{{"arm": "A", "days": "0", "died": "1"}})
+	sums[0][3] = -100 // The censorings of arm A on day 1 make its number at risk negative.
+	result := querytest.NewNoisyResult(definition, sums, 1, newRandom(1))
+	answer := querytest.RequireValue(Compute(definition, result, true))
+	if actual := indexValues(answer)["survival/A/median"]; actual.Low != 0 || IsKnown(actual.High) {
+		t.Errorf("the median is from %g to %g, expected from 0 without an upper bound", actual.Low, actual.High)
+	}
+}
+
+// Arm B has 50 of 5,000 patients and arm C none, and the noise of their numbers at risk is up to 107.
+func TestNoisyLogRankOfASmallGroupKeepsItsLevel(t *testing.T) {
+	const trialCount = 200
+	definition := querytest.Parse(querytest.Differential +
+		strings.NewReplacer("max = 12", "max = 1500", "bin_width = 1", "bin_width = 150").Replace(survivalQuery))
+	rows := drawRows(1, 5000)
+	rejectionCount := 0
+	for trial := range trialCount {
+		for index, rank := range newRandom(1000 + trial).Perm(len(rows)) {
+			rows[index]["arm"] = map[bool]string{true: "B", false: "A"}[rank < 50]
+		}
+		result := querytest.NewNoisyResult(definition, querytest.ComputeSums(definition, rows), 24, newRandom(-1-trial))
+		tables := querytest.RequireValue(readTotals(definition, result)).computeTables(0, true)
+		if !(indexValues(&Answer{Tables: tables})["log-rank test/p_value"].Estimate >= 0.05) {
+			rejectionCount++
+		}
+	}
+	t.Logf("%d of %d tests reject equal arms", rejectionCount, trialCount)
+	if rejectionCount > trialCount*8/100 {
+		t.Errorf("%d of %d tests reject equal arms, expected 5%%", rejectionCount, trialCount)
+	}
+}
+
+// The rounding step grows as the number at risk falls.
+func TestProtectedSurvivalCurveNeverRises(t *testing.T) {
+	const content = `questions = [{kind = "survival", columns = ["days", "died"], positive = 1}]
+columns = {days = {min = 0, max = 1500, decimals = 0, bin_width = 50}, died.categories = [0, 1]}
+`
+	for seed := range uint64(20) {
+		table := answerExactly(content, drawRows(seed, 300), true).Tables[1]
+		previous := 1.0
+		for _, row := range table.Rows {
+			actual := row.Values[slices.Index(table.Statistics, "survival")]
+			if actual.Estimate > previous || actual.Estimate < actual.Low {
+				t.Errorf("seed %d: survival at %s is %v, expected at most %g", seed, row.Labels, actual, previous)
+			}
+			if !actual.IsSuppressed {
+				previous = actual.Estimate
+			}
+		}
+	}
 }

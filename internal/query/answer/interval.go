@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"tavora.example/fedledger/internal/parallel"
 )
 
@@ -36,8 +38,15 @@ func (totals *totals) simulateIntervals(tables []*Table) {
 		// NaN sorts first, so a statistic that the noise often leaves undefined has no bounds, and then no estimate.
 		slices.Sort(lows)
 		slices.Sort(negatedHighs)
-		value.Low = lows[tailCount]
-		value.High = -negatedHighs[tailCount]
+		lowIndex, highIndex := tailCount, tailCount
+		// A statistic near that limit has bounds only if the noise has raised its divisor, which biases the
+		// percentiles. Its interval therefore spans the bounds of all replicates.
+		if math.IsNaN(lows[0]) {
+			lowIndex = min(tailCount, floats.Count(math.IsNaN, lows))
+			highIndex = min(tailCount, floats.Count(math.IsNaN, negatedHighs))
+		}
+		value.Low = lows[lowIndex]
+		value.High = -negatedHighs[highIndex]
 		if math.IsNaN(value.Low) {
 			value.Estimate = math.NaN()
 		}

@@ -37,6 +37,7 @@ func (group *group) addSurvival() {
 		return Value{Estimate: count, Low: count - margin, High: count + margin}.clamp(0, math.Inf(1))
 	}
 	previousSurvival := 1.0
+	lowestEstimate := 1.0
 	eventTotal := 0.0
 	for index, point := range group.computeCurve(events, censorings) {
 		eventTotal += events[index]
@@ -45,10 +46,19 @@ func (group *group) addSurvival() {
 		if group.isSmall(eventTotal) {
 			survival = suppressed
 		}
+		if group.protection > 0 && IsKnown(survival.Estimate) {
+			// A later point has a larger rounding step, which must not raise the curve.
+			lowestEstimate = min(lowestEstimate, survival.Estimate)
+			survival.Estimate = lowestEstimate
+			survival.Low = min(survival.Low, lowestEstimate)
+		}
+		standardError := newValue(point.standardError)
+		if math.IsNaN(point.standardError) {
+			standardError.High = math.Inf(1) // The true number at risk may be far below that of any other replicate.
+		}
 		if !group.isExact || point.eventCount+point.censoredCount > 0 && !group.isSmall(curve[0].atRisk) {
 			addPoint([]string{query.FormatNumber(group.columns[0].GetEdge(index))}, showStep(point.atRisk, 2),
-				showStep(point.eventCount, 1), showStep(point.censoredCount, 1), survival,
-				newValue(point.standardError))
+				showStep(point.eventCount, 1), showStep(point.censoredCount, 1), survival, standardError)
 		}
 	}
 }
@@ -78,13 +88,17 @@ func (size protection) computeCurve(events, censorings []float64) (curve []survi
 	return curve
 }
 
-// findMedian returns the first bin in which survival is at most a half, within the error of its products.
+// findMedian returns the first bin in which survival is at most a half, within the error of its products. If noise
+// leaves the curve undefined before that, the median has only a lower bound.
 func (group *group) findMedian(curve []survivalPoint) Value {
-	index := slices.IndexFunc(curve, func(point survivalPoint) bool { return point.survival <= 0.5+1e-12 })
+	index := slices.IndexFunc(curve, func(point survivalPoint) bool { return !(point.survival > 0.5+1e-12) })
 	if index < 0 {
 		return newValue(math.Inf(1))
 	}
 	start := group.columns[0].GetEdge(index)
+	if math.IsNaN(curve[index].survival) {
+		return Value{Estimate: math.NaN(), Low: start, High: math.Inf(1)}
+	}
 	return Value{Estimate: start, Low: start, High: group.columns[0].GetEdge(index + 1)}
 }
 
@@ -98,15 +112,11 @@ func testLogRank(question string, groups []*group, noiseDeviation float64) *Tabl
 	if noiseDeviation > 0 {
 		replicates := mat.NewDense(replicateCount, len(groups), nil)
 		for index := range replicateCount {
-			random := newRandom(index)
-			var noisyGroups []*group
-			for _, original := range groups {
-				noisy := *original
-				noisy.tables = []tableTotals{original.tables[0].addNoise(noiseDeviation, random)}
-				noisyGroups = append(noisyGroups, &noisy)
-			}
-			noisyScores, _ := computeLogRankScores(noisyGroups)
-			replicates.SetRow(index, noisyScores.RawVector().Data)
+			// The difference cancels the products of two added noise terms, which the noisy counts already account for.
+			difference := simulateLogRankScores(groups, noiseDeviation, index)
+			difference.SubVec(difference, simulateLogRankScores(groups, -noiseDeviation, index))
+			difference.ScaleVec(0.5, difference)
+			replicates.SetRow(index, difference.RawVector().Data)
 		}
 		var noiseCovariance mat.SymDense
 		stat.CovarianceMatrix(&noiseCovariance, replicates, nil)
@@ -134,6 +144,19 @@ func testLogRank(question string, groups []*group, noiseDeviation float64) *Tabl
 	}
 }
 
+// simulateLogRankScores returns the scores after further noise. A negative deviation negates the noise of seed.
+func simulateLogRankScores(groups []*group, deviation float64, seed int) *mat.VecDense {
+	random := newRandom(seed)
+	var noisyGroups []*group
+	for _, original := range groups {
+		noisy := *original
+		noisy.tables = []tableTotals{original.tables[0].addNoise(deviation, random)}
+		noisyGroups = append(noisyGroups, &noisy)
+	}
+	scores, _ := computeLogRankScores(noisyGroups)
+	return scores
+}
+
 // computeLogRankScores returns each group's observed minus expected events, and their hypergeometric covariance.
 func computeLogRankScores(groups []*group) (*mat.VecDense, *mat.SymDense) {
 	scores := mat.NewVecDense(len(groups), nil)
@@ -153,6 +176,7 @@ func computeLogRankScores(groups []*group) (*mat.VecDense, *mat.SymDense) {
 			eventCount += events[index][time]
 		}
 		total := mat.Sum(shares)
+		unclampedTotal := sumValues(atRisk)
 		if total <= 1 {
 			continue
 		}
@@ -160,7 +184,9 @@ func computeLogRankScores(groups []*group) (*mat.VecDense, *mat.SymDense) {
 		weight := max(0, eventCount) * max(0, total-eventCount) / max(1, total-1)
 		covariance.SymRankOne(covariance, -weight, shares)
 		for index := range groups {
-			scores.SetVec(index, scores.AtVec(index)+events[index][time]-eventCount*shares.AtVec(index))
+			// The clamped shares would overstate the expected events of a group that is smaller than its noise.
+			score := (events[index][time]*unclampedTotal - eventCount*atRisk[index]) / total
+			scores.SetVec(index, scores.AtVec(index)+score)
 			covariance.SetSym(index, index, covariance.At(index, index)+weight*shares.AtVec(index))
 		}
 	}
