@@ -50,7 +50,8 @@ divisor. All figures have a deviation of 24. The first three rows count interval
 
 With the wider interval alone, the standard error of arms of 5 and 25 patients held in 3 of 8 cases, hence the missing upper bound. The unbiased scores alone rejected 1 of 200
 true null hypotheses for two equal arms. Differences of replicates with opposite noise remove part of the overstated variance, and give 2 of 200, so the test stays conservative.
-The other statistics were checked with 10 to 1,500 rows in 60 releases each. Shares of a confusion matrix with 10 or 50 rows are shown in at most 15% of releases, too few to measure their coverage.
+The other statistics were checked with 10 to 1,500 rows in 60 releases each. In 1,200 releases each of 10, 50 and 100 rows, the shown means, variances, Dice scores and shares
+of a confusion matrix had a coverage of at least 0.947. One count, the total of that matrix, had 0.925 at every size. The likely cause is the error of 999 replicates with fixed seeds.
 
 ## Small cells
 
