@@ -206,3 +206,24 @@ func roundAtThresholdsAVX2(values, thresholds []float64, unitSpacing, minSpacing
 	archsimd.ClearAVXUpperBits()
 	return len(vectors) * laneCount
 }
+
+func roundNoisyProductsAVX2(integers []int32, values []float64, noise []int64, factor float64, fractionBits int) int {
+	if !archsimd.X86.AVX2() {
+		return 0
+	}
+	// AVX2 has no conversion to 64 bits. Adding bias leaves an integer below 2⁵¹ in the fraction, and a larger one
+	// would overflow its int32 in any case.
+	const bias = 0x1.8p52
+	factors, biases := repeat(factor), repeat(bias)
+	offset := archsimd.BroadcastInt64x4(1<<(fractionBits-1) - int64(math.Float64bits(bias)))
+	shift := archsimd.BroadcastUint64x4(uint64(fractionBits))
+	lowHalves := *lanes.ViewUint32x8([]uint32{0, 2, 4, 6, 0, 2, 4, 6})
+	vectors := splitFloats(values)
+	results := lanes.Split[archsimd.Int32x4](integers)[:len(vectors)]
+	for index, sample := range lanes.Split[archsimd.Int64x4](noise)[:len(vectors)] {
+		sum := vectors[index].Mul(*factors).Floor().Add(*biases).AsInt64x4().Add(offset).Add(sample)
+		results[index] = sum.AsUint64x4().ShiftRight(shift).AsInt32x8().Permute(lowHalves).GetLo()
+	}
+	archsimd.ClearAVXUpperBits()
+	return len(vectors) * laneCount
+}

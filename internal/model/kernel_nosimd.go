@@ -14,5 +14,7 @@ func tryApplyF32AVX2(_, _ [][4]byte, _ []int32, _, _ float64) int         { retu
 func addSumsAVX2(_ []float64, _ []int32, _, _, _ float64) int             { return 0 }
 func roundAtThresholdsAVX2(_, _ []float64, _, _ float64) int              { return 0 }
 
+func roundNoisyProductsAVX2([]int32, []float64, []int64, float64, int) int { return 0 }
+
 func multiplySignsAVX2(_, _ []int32) int { return 0 }
 func transformHadamardAVX2([]int32) int  { return 1 }

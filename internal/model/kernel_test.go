@@ -70,6 +70,15 @@ var elementKernels = map[string]func(input kernelInput){
 		roundProducts(integers, input.left, input.words, 512)
 		input.setIntegers(integers)
 	},
+	"roundNoisyProducts": func(input kernelInput) {
+		integers := make([]int32, len(input.values))
+		var noise []int64
+		for _, sum := range input.getSums() {
+			noise = append(noise, int64(sum)*0x10001)
+		}
+		roundNoisyProducts(integers, input.left, noise, 0x1.3p29, 20)
+		input.setIntegers(integers)
+	},
 	"truncateNearZero": func(input kernelInput) {
 		integers := slices.Clone(input.getSums())
 		truncateNearZero(integers, input.left, input.values, input.words, 512, 0.3)

@@ -80,7 +80,8 @@ func (manifest *Manifest) EncodeNoisyUpdate(
 // each coordinate to the sensitivity.
 func roundNoisyProducts(integers []int32, values []float64, noise []int64, factor float64, fractionBits int) {
 	half := int64(1) << (fractionBits - 1)
-	for index, value := range values {
+	for index := roundNoisyProductsAVX2(integers, values, noise, factor, fractionBits); index < len(values); index++ {
+		value := values[index]
 		integers[index] = int32((int64(math.Floor(value*factor)) + noise[index] + half) >> (fractionBits & 63))
 	}
 }

@@ -3,6 +3,7 @@ package prg
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/binary"
 	"slices"
 
 	"tavora.example/fedledger/internal/secagg/field"
@@ -10,6 +11,11 @@ import (
 
 // WordStream expands a secret seed to uniform 32-bit words, with AES-256 in counter mode.
 type WordStream struct {
+	block cipher.Block
+	// roundKeys is nil without VAES.
+	roundKeys []uint32
+	// offset counts the bytes drawn. stream, unless it is nil, continues there.
+	offset uint64
 	stream cipher.Stream
 	words  []uint32
 }
@@ -20,7 +26,7 @@ func NewWordStream(seed [32]byte) *WordStream {
 	if err != nil {
 		panic(err) // seed has the length of an AES-256 key.
 	}
-	return &WordStream{stream: cipher.NewCTR(block, make([]byte, aes.BlockSize))}
+	return &WordStream{block: block, roundKeys: expandWordKey(seed)}
 }
 
 // DrawWords returns the next count words, which are valid until the next call of DrawWords.
@@ -32,6 +38,20 @@ func (source *WordStream) DrawWords(count int) []uint32 {
 
 // FillBytes overwrites data with the next bytes of the stream.
 func (source *WordStream) FillBytes(data []byte) {
+	if source.roundKeys != nil && source.offset%aes.BlockSize == 0 {
+		count := fillBlocksVAES(data, source.roundKeys, source.offset/aes.BlockSize)
+		source.offset += uint64(count)
+		source.stream = nil
+		data = data[count:]
+	}
+	if len(data) == 0 {
+		return
+	}
+	if source.stream == nil {
+		counter := binary.BigEndian.AppendUint64(make([]byte, 8, aes.BlockSize), source.offset/aes.BlockSize)
+		source.stream = cipher.NewCTR(source.block, counter)
+	}
+	source.offset += uint64(len(data))
 	clear(data)
 	source.stream.XORKeyStream(data, data)
 }

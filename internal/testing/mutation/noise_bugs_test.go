@@ -28,9 +28,10 @@ var noiseBugs = []bug{{
 	detectors:   []string{"round.TestNoiseOfTheFewestSurvivorsHasTheChargedRho"},
 }, {
 	name: "noise: rounding comes first", file: "model/noise.go",
-	original:    "int64(math.Floor(value*factor)) +",
-	replacement: "int64(math.Floor(value*factor))&^(2*half-1) +",
-	detectors:   []string{"model.TestNoisePrecedesTheRounding"},
+	original: "half := int64(1) << (fractionBits - 1)",
+	replacement: "half := int64(1) << (fractionBits - 1)\nfor index, value := range values {\n" +
+		"values[index] = float64(int64(math.Floor(value*factor)) &^ (2*half - 1))\n}\nfactor = 1",
+	detectors: []string{"model.TestNoisePrecedesTheRounding"},
 }, {
 	name: "noise: nothing is clipped", file: "model/noise.go",
 	original:    "factor := maxNorm / max(maxNorm, math.Sqrt(total))",
