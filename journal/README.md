@@ -65,6 +65,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Why the default noise was deleted](noise-deleted.md) | |
 | [Privacy policies, a hospital's acceptance, and the cohort](privacy-policies.md) | Which key signs, by [a model's trial of the policies and the dashboard](trial-of-privacy-policies-and-dashboard.md) |
 | [Differential privacy, and the rounding lemma](differential-privacy.md) | |
+| [The cost of the noise](cost-of-the-noise.md) | |
 | [A model's review of differential privacy](review-of-differential-privacy.md) | |
 | [A model's trial of the privacy policies and the dashboard](trial-of-privacy-policies-and-dashboard.md) | |
 | [Repeated rounds, and public clipping](repeated-rounds.md) | |

@@ -49,6 +49,7 @@ Places to attack: step 1 with two mask layers; the trainer's arithmetic in step 
 |---|---|---|
 | How large is D? | The least at which v ≥ 1,024 and D ≥ R/16, or else the largest that fits | Always the largest: rounding then adds less than 0.01% anyway, while the sampler needs up to 7 draws in place of 4, and the aggregate compresses worse |
 | What stops an agent? | Its own sum against `max_rho`, so uploads to aborted rounds cost it rounds | Only a local `max_epsilon`: by default, a ledger from a backup would refund everything since |
+| What warns of that stop? | The ledger adds up `round_rho` over aborted rounds with a roster, and the alert counts the rounds of an agent that uploaded to each | Reports from the agents, which need a new message. Counting only credited uploads, which misses those that no gateway took |
 | Where is that sum? | In its own file. Damage stops the agent | `trust.json`, which the agent drops when it is damaged, and operators move away after a rollback |
 | Which rounds pay? | All that are not aborted, and the abort for a lost closure | All that reach the recovery phase: shares may have been released before a loss of data |
 | Can the unit change? | Never | A factor of 4 converts workstations to patients, but nothing converts back |
@@ -115,10 +116,9 @@ without the trainers. The policies alternated on 8 shared cores, at loads of 4 t
 | 16, 1 | Wall | 4.53, 3.18, 3.13 | 4.11, 3.39, 4.03 | 3.53, 3.89, 6.10 | +6%, +25% |
 | | CPU | 8.21, 7.89, 8.18 | 9.99, 9.66, 11.30 | 9.67, 11.41, 12.59 | **+27%, +39%** |
 
-**With 16 workstations and one layer, the CPU time misses the 15%.** The excess is 0.14 to 0.20 s for each workstation, while each has at most 15 pair masks. Agents on their own machines would spend that in parallel, which was not measured.
+**With 16 workstations and one layer, the CPU time missed the 15%,** before [the vector kernels](cost-of-the-noise.md). The excess is 0.14 to 0.20 s for each workstation, while each has at most 15 pair masks. Agents on their own machines would spend that in parallel, which was not measured.
 
 ## Not done
 
-- The ledger states its count of releases without noise in `round_open`. The dashboard and `model history` say that their epsilon excludes them, but not whether there were any.
 - [The simulator](simulating-studies.md) runs both accountants, but on random integers in place of the sampler's noise.
-- After uploads to aborted rounds, the agents stop before the ledger does. Its alert then comes fewer than 10 rounds before the end, or not at all.
+- The alert cannot know an agent's `max_epsilon` or the releases that a restore has lost. A proposal of a larger budget does not allow for aborted rounds.
