@@ -30,8 +30,8 @@ A fixed limit of 64 is no fix: 400 workstations with 10 Mbit/s each would need 1
 | Part | Rule |
 |---|---|
 | Limit | Twice the total rate over the *reference*, which is an upload's rate while at most 64 run. So it doubles on separate links, and stays at 128 on a shared one. An upload below an eighth of the reference takes no slot |
-| Congestion | Once an eighth of the uploads have stalled for 1 s, the reference is a twelfth of the total rate, so about 24 run. Uploads of 24 workstations always may |
-| Backoff | On such a link, while colleagues are queued, the gateway closes the connection of an upload that has stalled for 4 s. The workstation repeats it |
+| Congestion | Whenever an eighth of the uploads have stalled for 1 s, the reference is a twelfth of the total rate, so about 24 run. Uploads of 24 workstations always may |
+| Backoff | Once 64 have run together, the gateway closes the connection of an upload that has stalled for 4 s, or that trickles and would miss the last batch. It awaits the repetition until `grace_period` after the last byte |
 | Failover | A heartbeat states that the gateway has read any upload. Until the phase ends, that keeps an incomplete upload at an own gateway |
 
 The last rule gives a faulty own gateway little: it could already accept the upload late, and state a receipt time beyond the phase.
@@ -57,7 +57,8 @@ The 383 updates of 10 MB need 30.7 s on the link, and the deadline is 25 s. All 
 | MTU 1,500, likewise | 44.5 s, 4,209 retries, over 100 credits lost | 33.2 s, no retry |
 | 2 Mbit/s for each connection and updates of 4 MB, which need 17 s | 24.3, 25.5, 25.6, 25.4 s, with about 180 second uploads | **28.2, 27.1, 28.1 s**, no retry |
 
-So separate slow links pay 2 to 3 s for the first samples. In the test's model, 400 slow links that need twice the shared one take 45 s instead of 34, because the last upload starts late.
+On one machine without a link, `large-hospital` without dropouts took 6.5, 6.8 and 7.3 s before, and 7.7, 9.0 and 7.0 s at f82fbae3, so it may pay up to 2 s.
+Separate slow links pay 2 to 3 s for the first samples. In the test's model, 400 slow links that need twice the shared one take 45 s instead of 34, because the last upload starts late.
 
 ## Wrong guesses
 
@@ -69,4 +70,27 @@ So separate slow links pay 2 to 3 s for the first samples. In the test's model, 
   More than 23 can still do so, and delay their own hospital.
 - Probing again at 80% of the peak rate instead of 50% did not help mixed links, and let noise start all 400 in the model.
 
-`ten-times` with its workstations behind 1 Gbit/s cannot take less than 61 s.
+
+## On 120 machines
+
+**`ten-times` with its workstations on second machines still fails its check.** Those links are tunnels that carry about 2 Gbit/s and lose about 30% of the packets when full. At 1 Gbit/s the uploads alone would need 61 s.
+
+| Build | Workstations' cores | `round_s` | Credits lost of 45,600 |
+|---|---|---|---|
+| 02933932 | 8 | 107, 107 | 5, one in each of five hospitals |
+| ee675c1a | 6 | 107, 111 | Over 110, all with refusals in two hospitals |
+
+The first run's logs were not kept. Its single losses fit a fault that the namespaces then showed, where the gateway restarted a stalled upload only while colleagues were queued:
+
+| Namespaces, one run each, at load averages of 75 to 180 | Result |
+|---|---|
+| Three of the last connections lose all large packets | Credit lost before; all credited once the gateway restarts an upload at any time |
+| With only that change and no injected loss | One run lost 1 credit, and one lost 60. In the second, uploads trickled for up to 22 s without a stall of 4 s, and many more than 24 ran |
+| With the rule for trickles, two runs | All credited, in 33.5 and 35.6 s |
+| Lowering the limit at each congestion, and not only the first | Tested in the model, and part of ee675c1a |
+
+The second run had no such single loss. The median hospital ended 5 s after the deadline of 45 s, and two were still uploading 20 to 27 s after it, beyond their bound of 19 s. Their gateways had then used their last batch.
+That is the stated limit of credit under overload, and a longer `submit_timeout` is the remedy, which was not run.
+
+**What still binds.** The logs have 13,800 connections that ended at the gateway, 12,500 silences of the own gateway and 6,300 attempts at another hospital. A workstation that hears nothing for 3 s gives up its partial upload,
+and may send the next one over the same link. So the product adds load to such a link, and a run cannot separate that from the tunnel's retransmissions. Resuming an upload at its offset, or pacing it at a rate that the gateway states, would avoid both. Neither is built.

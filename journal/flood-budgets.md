@@ -135,3 +135,6 @@ also costs its raw bytes, since packing takes 1 ns for each: otherwise a flooder
 |---|---|---|
 | Stored packed, as aggregates are | 7 a second, 0.5 MB/s | About 90, 6.5 MB/s |
 | Packed for the request | 7 a second | About 36 |
+
+`floods` lost no credit afterwards, but **misses its `max_slowdown` of 2, as it did before this change.** On 32 idle cores at f82fbae3 its rounds took 2.2 s without the flood, and 12.4, 16.5, 2.7 and 14.3 s with it.
+Side by side on 16 shared cores each, the ratio was 3.1 at 7310012c and 3.7 afterwards, in one run each. There a flooder's own gateway held the check-in for 3 to 10 s, and the uploads took twice as long. Which change began that is not known.

@@ -101,7 +101,7 @@ A later profile of ten validators, over the start and two rounds, had these shar
 | TLS handshakes | 7% | Most precede the first round |
 | Syncs of shares and shards; execution; garbage collection | 3% each | |
 
-None of these was built: together they would reach about 6.5 core-seconds.
+None of these was built: together they would reach about 6.5 core-seconds. In three alternating runs of one round on idle cores, the busiest validator used 9.5, 7.4 and 7.7 at 7310012c, and 7.3, 7.9 and 6.7 at f82fbae3.
 
 ## On an idle machine
 

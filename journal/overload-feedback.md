@@ -67,6 +67,13 @@ Core-seconds of the round, one figure for each run, at load averages of 130 to 6
 So a quarter of the cores costs the validators 1.0 to 1.2 times the CPU. With the workstations on the same cores, one costs 1.6 times as much as four, which misses
 the target of 1.3. The runner's process then gets the share of one validator, so arrivals spread over two minutes. Heartbeats and blocks cost by the second, and they bind.
 
+On idle AMD EPYC cores, in three alternating runs, the same round took these core-seconds. A quarter of the machine meets the target with the runner too, as it did before the changes for members. One core of four was not run again.
+
+| Cores | 7310012c | f82fbae3 |
+|---|---|---|
+| 32 | 71, 61, 62 | 61, 61, 57 |
+| 8 | 77, 56, 58 | 69, 55, 59 |
+
 Rejected on paper: a leader that delays its blocks. The followers would need a longer timeout, which a faulty leader could then use.
 
 ## Members
