@@ -41,6 +41,8 @@ SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|
 PROCESS_PACKAGES := /cmd/|/cli/demo$$
 # These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
 SEQUENTIAL_PACKAGES := /(ledger|gateway|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
+# These tests of package model repeat tiny updates thousands of times on one goroutine, each smaller than a chunk.
+SEQUENTIAL_TESTS := SmallVarianceIsResolved|ErrorOfEachTensorFollows|DoNotNameTheWorkstation|MeanOfAMetricIsUnbiased
 # A gateway shares only its uploads with other goroutines.
 CONCURRENT_GATEWAY_TESTS = $(shell grep -ho '^func Test[A-Za-z0-9]*' internal/core/gateway/upload*_test.go | cut -c6- | paste -sd '|')
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
@@ -115,7 +117,7 @@ race-virtual-time:
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
 race-real-time: witness-tools
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
+	$(RACE_TEST) -skip '$(SEQUENTIAL_TESTS)' $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
