@@ -48,13 +48,17 @@ CONCURRENT_GATEWAY_TESTS = $(shell grep -ho '^func Test[A-Za-z0-9]*' internal/co
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
+# One thread needs 20 minutes for the agent's tests, so each of these ranges of initials gets its own process.
+AGENT_TEST_INITIALS := A-D E-Q R-Z
+# These tests take minutes under the race detector, and have no real deadlines.
+COMPUTE_PACKAGES := /(model|round|node|aggregator|light|pacing)$$
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
 DIST_DIRECTORY ?= dist
 DIST_COMMIT = $(shell git describe --always --dirty --exclude '*')
 DIST_ROOT = $(DIST_DIRECTORY)/fedledger-$(DIST_COMMIT)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build run-tools simulator demo test test-go witness-tools test-changed test-quick test-mutations test-toolchains test-upgrade
-.PHONY: golden record-ledger lint lint-go vulnerabilities cross race race-virtual-time race-real-time fuzz install dist clean
+.PHONY: golden record-ledger lint lint-go vulnerabilities cross race race-virtual-time race-compute race-real-time fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -110,14 +114,19 @@ test-toolchains: ## Test the kernels and formats, and replay the stored ledger, 
 record-ledger: ## Record the stored ledger again, after an intended change of the execution rules
 	go test ./internal/testing/replay -count 1 -run TestRecordLedger -record
 
-race: race-virtual-time race-real-time ## Run the tests of concurrent code under the race detector (needs a C compiler)
+race: race-virtual-time race-compute race-real-time ## Run the tests of concurrent code under the race detector (needs a C compiler)
 
 race-virtual-time:
-	$(RACE_TEST) -cpu 1 -parallel 2 -skip Soak $(VIRTUAL_TIME_DIRECTORIES)
+	printf '%s\n' '$(filter-out ./internal/agent/,$(VIRTUAL_TIME_DIRECTORIES))' \
+		$(foreach initials,$(AGENT_TEST_INITIALS),'./internal/agent -run ^(Test|Fuzz)[$(initials)]') | \
+		xargs -L 1 -P 4 env $(RACE_TEST) -cpu 1 -parallel 2 -skip Soak
+
+race-compute:
+	$(RACE_TEST) -skip '$(SEQUENTIAL_TESTS)' $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
 race-real-time: witness-tools
-	$(RACE_TEST) -skip '$(SEQUENTIAL_TESTS)' $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(PROCESS_PACKAGES)' | \
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(COMPUTE_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
