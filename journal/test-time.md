@@ -43,3 +43,20 @@ the store, and takes 42 s and 130 core-seconds on 4 shared cores.
 | The round after a total loss | Restored validators announce share keys, which ends the paused round. The check raced with that |
 | Probes did not change the rate | The test required 24 MB/s of a loaded machine |
 | A slow downlink's queue, 1 run in 300 | One writer could start first and take the whole initial burst. The 20 s of queue that built up before the first reply drained at only 0.6 s a second |
+
+## CI with studies
+
+A run at 63e07d21 took over 38 minutes, beside other work at a load average of 100 to 170. It was not timed on an idle machine.
+
+| Part | Seconds |
+|---|---|
+| `test-toolchains`, then `test-mutations` | 505 + 556 |
+| `race-real-time`, which waits for those | Over 1,200: 605 in `model`, 446 in `node`, 224 in `cmd/fedledger` |
+| `race-virtual-time` | 1,422, of which 1,279 in `agent` on one thread |
+| `test-examples` | 1,077 |
+
+The detector now skips five numerical tests of `model`, which take over 22 of its 40 s without it. That gain was not timed under the detector.
+pytest now deletes a passed test's files, because the examples left 5 GB until the end.
+
+Two scripts failed because an interrupted run had left its validators on ports whose locks had ended with the test binary.
+A watchdog now ends each script's process group: of 10 processes, none was left 2 s after a SIGKILL.
