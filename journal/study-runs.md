@@ -33,8 +33,8 @@ Both scenarios have 60 validators, 6 members and 223 workstations. They ran on 2
 | `studies-faults` at 31df5fc4: 19 faulty in 14 of 27 rounds, including the whole last cycle, and at least 12 in all | 27 of 27 published, none aborted. 2,033 credits, and no workstation without its receipt. The six private releases had 1.0006 to 1.013 of the promised variance. Every promise held, with 9,614 checks of refusals |
 | `studies-obstacles`: a study without workstations, one out of budget, three departures in mid-round | The other studies published all their rounds, and none aborted. Every promise held. The absent study took 15 s, its `check_in_timeout`, three times |
 
-A workstation that waits through other studies' rounds for longer than its own round timeout logs "validator is slow" and asks another hospital too:
-879 times in the first run, of which 35 were uploads. That cost no credit, but the warning is false and the connection needless. It is not fixed.
+A workstation that waited through other studies' rounds for longer than its own round timeout logged "validator is slow" and asked another hospital too:
+879 times in the first run, of which 35 were uploads. That cost no credit, and [is fixed](#waiting-through-other-studies-rounds).
 
 Not covered: queries, trainers' archives, standbys, `privacy_unit=patient`, real agents, and requests from outside while a study's round is open.
 
@@ -53,5 +53,36 @@ An earlier attempt gave no figure for 32 studies, because its timeout of 170 s w
 
 The small study misses the target of 10% by far. All of its extra second is in `check_in_s`, and the busiest validator needs only 0.2 core-seconds more.
 Each of its rounds follows the large study's, or the start of all studies, when hundreds of other workstations verify an opening and their next task on the same cores.
-That fits the large study's gain of about the same time, but no run has separated it from a cost of the 32 studies themselves.
-A run with the small study after another small one, or with the workstations on other machines, would.
+That fits the large study's gain of about the same time.
+
+`studies-order` separates it from a cost of the 32 studies themselves. It has six copies of the small study among 32, after different rounds.
+It ran once at 8693d7c8, on the same kind of machine. The four runs alone were at that commit and at 1c8bcbba.
+
+| The round before | Rounds | `round_s`, median and range | Median `check_in_s` | The workstations' core-seconds |
+|---|---|---|---|---|
+| Its own, alone | 12 | 1.62 (1.33 to 1.85) | 0.53 | 2 to 5 |
+| 3 hospitals | 9 | 1.71 (1.53 to 3.18) | 0.64 | 4 to 9 |
+| 8 hospitals | 6 | 1.71 (1.33 to 1.83) | 0.61 | 2 to 6 |
+| 60 hospitals, or the start of all studies | 3 | 2.36 (2.30 to 2.82) | 1.40 | 13 to 18 |
+
+So 32 studies cost 6% in the median, and 13% in the mean, which two rounds with a slow ingest raise. That run waited 228 core-seconds for its host.
+The extra second follows the large round, and comes with about 11 core-seconds of the workstations' process. Two other guesses were wrong:
+the validators do not lag (the last opens the round within 0.15 s), and the false failovers are not the cause (this run had no such warning, and has the fix).
+No product code was changed for it. Verifying an opening takes about 2.5 ms, so the openings and tasks of 600 workstations explain only about 3 of those core-seconds.
+The rest was not profiled, and no run had the workstations on other machines.
+
+## Waiting through other studies' rounds
+
+A workstation cannot tell a long wait from a gateway that withholds its round, and does not know the other studies' timeouts.
+
+| Option | Result |
+|---|---|
+| No timeout | A faulty gateway could withhold rounds without end |
+| Verify each round's opening | Every workstation would work in every round |
+| Multiply the timeout by the number of studies | That number is not certified, so a faulty gateway would state 64 |
+| Shortly before the timeout, ask the gateway for the open round, and renew the timeout if its study is later in the cycle | Chosen. A faulty gateway gains at most one timeout for each study |
+
+The workstation still connects to another hospital while its study is paused or backed off, or if one round of another study outlasts its timeout.
+It logs no warning in those waits, because their timeout shows no fault.
+
+A member's command doubled its retry delay for each attempt that a round's end had voided: six cost 15.75 s. A new round now resets the delay, so they cost 1.5 s.
