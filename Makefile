@@ -43,8 +43,9 @@ PROCESS_PACKAGES := /cmd/|/cli/demo$$
 SEQUENTIAL_PACKAGES := /(ledger|gateway|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
 # These tests of package model repeat tiny updates thousands of times on one goroutine, each smaller than a chunk.
 SEQUENTIAL_TESTS := SmallVarianceIsResolved|ErrorOfEachTensorFollows|DoNotNameTheWorkstation|MeanOfAMetricIsUnbiased
-# A gateway shares only its uploads with other goroutines.
-CONCURRENT_GATEWAY_TESTS = $(shell grep -ho '^func Test[A-Za-z0-9]*' internal/core/gateway/upload*_test.go | cut -c6- | paste -sd '|')
+# A gateway shares only its uploads with other goroutines. The tests of their limit start none.
+CONCURRENT_GATEWAY_TESTS = $(shell grep -ho --exclude=upload_limit_test.go '^func Test[A-Za-z0-9]*' \
+	internal/core/gateway/upload*_test.go | cut -c6- | paste -sd '|')
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
@@ -123,6 +124,7 @@ race-virtual-time:
 
 race-compute:
 	$(RACE_TEST) -skip '$(SEQUENTIAL_TESTS)' $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
+	$(RACE_TEST) ./internal/core/gateway -run '$(CONCURRENT_GATEWAY_TESTS)'
 
 # The tests of fedledger-bench only run binaries that they build without the detector.
 race-real-time: witness-tools
@@ -130,7 +132,6 @@ race-real-time: witness-tools
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'
-	$(RACE_TEST) ./internal/core/gateway -run '$(CONCURRENT_GATEWAY_TESTS)'
 
 fuzz: ## Run each fuzz target for FUZZ_TIME
 	@set -e; for target in $$(git grep -o '^func Fuzz[A-Za-z0-9_]*' -- '*_test.go' | sed 's|/[^/]*:func |:|'); do \
