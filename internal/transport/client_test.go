@@ -296,6 +296,7 @@ func TestConnectionLimitGrowsWithTheStudies(t *testing.T) {
 		for range maxClientConnectionCount + studyCount*connectionsPerStudy + 1 {
 			clients = append(clients, validator.dial(t, Dialer{}))
 		}
+		synctest.Wait() // Another goroutine closes the oldest connection.
 		if _, err := clients[0].Call(t.Context(), testRequest); err == nil {
 			t.Error("the oldest connection is still open")
 		}
