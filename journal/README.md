@@ -403,6 +403,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
 | [The simulator's bound on the store omitted the payloads of abandoned blocks](bug-simulator-store-bound-omitted-abandoned-blocks.md) | |
+| [A large snapshot could be neither sent nor received](bug-snapshot-size.md) | |
 | [A shard that was written after its round stayed on the disk](bug-spilled-shard-outlives-its-round.md) | |
 | [Pings from a split replaced an honest leader 24 s after it](bug-stale-pongs-after-a-split.md) | |
 | [A state_dict lacked the versions of its modules](bug-state-dict-lacks-module-versions.md) | |

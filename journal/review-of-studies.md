@@ -43,5 +43,4 @@ Options that were not taken:
 | A restart discards a trained result | It is recomputed. On disk it would be an unmasked update, and could reach a second round |
 | A quorum's pause fails a round in recovery only after `submit_timeout` | A stuck round is older than that by the end of most votes, and then fails at once. Failing an intact one would spend its budget, or a query's only release |
 
-Not tested: the bound on a snapshot allows 768 KiB for each study and 64 MiB in all for the rest. Consents that name tens of thousands of workstations in
-each of 256 studies, or 8 open proposals of the largest terms from each of 148 validators, would exceed it.
+The review also suspected that a snapshot could exceed its bound, which [it could](bug-snapshot-size.md).

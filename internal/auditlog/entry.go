@@ -67,7 +67,9 @@ type RoundOpen struct {
 	OpeningDigest wire.Digest `json:"opening_digest"`
 	// SnapshotDigest is that of the state from which a validator can join at this round.
 	SnapshotDigest wire.Digest `json:"snapshot_digest"`
-	ModelDigest    wire.Digest `json:"model_digest"`
+	// SnapshotSizeBytes is absent up to round.MaxUnloggedSnapshotBytes, and before protocol 5.
+	SnapshotSizeBytes int         `json:"snapshot_size_bytes,omitempty"`
+	ModelDigest       wire.Digest `json:"model_digest"`
 	// MaskLayerCount is absent in the entries of formats 1 and 2.
 	MaskLayerCount int `json:"mask_layer_count,omitempty"`
 	// UpdateBits is 15 if the round packs its updates, and otherwise absent.

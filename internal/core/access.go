@@ -9,8 +9,8 @@ import (
 	"tavora.example/fedledger/internal/round"
 )
 
-// MinBodyBytes holds the snapshot of the largest membership with the most open proposals.
-const MinBodyBytes = 64 << 20
+// MinBodyBytes is the least value of Access.MaxBodyBytes.
+const MinBodyBytes = round.MaxUnloggedSnapshotBytes
 
 // Access says who may connect during one round. It is immutable.
 type Access struct {

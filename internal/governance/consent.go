@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,7 +39,8 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 			return err
 		}
 	}
-	return executor.checkChosenWorkstations(view, hospital.Name, consent)
+	return cmp.Or(executor.checkChosenWorkstations(view, hospital.Name, consent),
+		checkConsentSizes(view, hospital, consent))
 }
 
 // checkEvaluators requires that each workstation of consent, which joins a query, may read the models of source.

@@ -214,7 +214,7 @@ func (executor *Executor) reviseStudy(previous *membership.Membership, change *C
 	case isRevised:
 		err = executor.issueTerms(view)
 	}
-	return view.Study, cmp.Or(err, view.CheckPrecision(previous))
+	return view.Study, cmp.Or(err, view.CheckPrecision(previous), checkRetainedRounds(view))
 }
 
 func (executor *Executor) createStudy(members *membership.Membership, change *Change) (*membership.Membership, error) {
@@ -226,7 +226,7 @@ func (executor *Executor) createStudy(members *membership.Membership, change *Ch
 		Terms:    &membership.Terms{Study: membership.StudyID(len(members.Studies) + 1), Plan: *change.Plan},
 		Settings: settings, Manifest: *change.Manifest, Configuration: change.Configuration,
 	})
-	if err := cmp.Or(checkParticipants(view), view.ValidateStudy()); err != nil {
+	if err := cmp.Or(checkParticipants(view), view.ValidateStudy(), checkRetainedRounds(view)); err != nil {
 		return nil, err
 	}
 	deriveTerms(view)

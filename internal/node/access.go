@@ -7,14 +7,10 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 // departureTimeout lets a departed validator learn of its departure, and ends its access if the round is idle.
 const departureTimeout = 30 * time.Second
-
-// maxStudyBytes holds the largest manifest, terms and consents of a study in a snapshot, and its list of models.
-const maxStudyBytes = 768 << 10
 
 // validatorAccess adds what only a validator knows about its peers. It is immutable.
 type validatorAccess struct {
@@ -34,16 +30,8 @@ func (node *Node) updateAccess() {
 	context := node.state.Context
 	previous := node.access
 	_, maxArtifactBytes := node.listArtifacts()
-	// The snapshot of an investigation has two polynomials and a few digests for each credited workstation.
-	memberBytes := 2*escrow.PointLength*context.Scheme.Threshold + 512
-	maxSnapshotBytes := core.MinBodyBytes + memberBytes*len(context.Membership.Workstations)
-	studyCount := len(context.Membership.ListStudies()) - 1
-	if !node.ledger.IsReady() {
-		studyCount = membership.MaxRetainedStudies // The local state may precede all of them.
-	}
-	maxSnapshotBytes += studyCount * maxStudyBytes
 	access := &validatorAccess{Access: core.Access{
-		MaxBodyBytes: max(maxSnapshotBytes, maxArtifactBytes), Self: node.self, Context: context,
+		MaxBodyBytes: max(node.catchup.GetMaxSnapshotBytes(), maxArtifactBytes), Self: node.self, Context: context,
 		Verifier: node.certifier.GetVerifier(), HasTasks: context.Snapshot.Task.EntryIndex != 0,
 	}}
 	if node.BootstrapPeer != nil && !node.ledger.IsReady() {

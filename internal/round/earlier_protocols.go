@@ -3,6 +3,7 @@ package round
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -19,6 +20,14 @@ func (snapshot *Snapshot) IsProtocol3() bool { return snapshot.Version == 3 }
 
 // IsBeforeProtocol5 selects the earlier form of each rule that protocol 5 has changed.
 func (snapshot *Snapshot) IsBeforeProtocol5() bool { return snapshot.Version < 5 }
+
+// getMaxUnloggedBytes has no limit in the protocols that logged no snapshot's size.
+func (snapshot *Snapshot) getMaxUnloggedBytes() int {
+	if snapshot.IsBeforeProtocol5() {
+		return math.MaxInt
+	}
+	return MaxUnloggedSnapshotBytes
+}
 
 // earlierRound executes a round that protocol 3 or 4 opened, up to the first block with a payload of a later version.
 // It runs the current rules, and filters their input and output wherever that gives the earlier result.

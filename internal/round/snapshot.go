@@ -17,6 +17,10 @@ import (
 // SnapshotVersion is the version of the snapshot format on disk and on the wire.
 const SnapshotVersion = 5
 
+// MaxUnloggedSnapshotBytes is the size that each validator accepts from a peer. The round_open entry certifies a larger
+// one, because a validator that is behind cannot tell how far the state has grown.
+const MaxUnloggedSnapshotBytes = 64 << 20
+
 // Snapshot is the whole state at a round boundary. The round_open entry that follows it holds its digest,
 // so any checkpoint of that entry certifies it. It must decode the results of migration.ConvertSnapshot, so the zero
 // value of a new field is its value after the upgrade. A new field is omitted when zero, because this type also encodes

@@ -191,6 +191,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Task:           opening.Task,
 		TermsDigest:    members.TermsDigest,
 	}
+	if len(state.SnapshotBytes) > snapshot.getMaxUnloggedBytes() {
+		body.SnapshotSizeBytes = len(state.SnapshotBytes)
+	}
 	state.PublicOpeningBytes = state.OpeningBytes
 	if snapshot.OpenStudy != 0 {
 		body.Configuration = opening.Configuration

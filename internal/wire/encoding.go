@@ -40,6 +40,7 @@ var (
 		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
 		MaxNestedLevels:   maxNestingDepth,
 		MaxArrayElements:  maxArrayElements,
+		MaxMapPairs:       maxArrayElements,
 	}.DecMode())
 )
 

@@ -66,6 +66,8 @@ type Service struct {
 	height           uint64
 	heightAt         time.Time
 	isSnapshotNeeded bool
+	// certifiedSnapshotBytes is SnapshotRequest.CertifiedSizeBytes.
+	certifiedSnapshotBytes int
 	// backfillHead is the head that the outstanding request for entries names.
 	backfillHead auditlog.Head
 	// isSealing is set while a worker seals or repairs a segment.

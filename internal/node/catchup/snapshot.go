@@ -20,6 +20,9 @@ const stallTimeout = 3 * time.Second
 type SnapshotRequest struct {
 	Round   uint64
 	History HistoryRequest
+	// CertifiedSizeBytes is the largest snapshot size that the sender has seen in a round_open entry, or 0. A snapshot
+	// above both that and round.MaxUnloggedSnapshotBytes is answered without its body.
+	CertifiedSizeBytes int `cbor:",omitempty"`
 }
 
 // SnapshotHeader is the header of wire.KindSnapshot, whose body is the encoded snapshot.
@@ -28,6 +31,15 @@ type SnapshotHeader struct {
 	Opening auditlog.Proof
 	Epochs  []auditlog.Proof
 	Prefix  *auditlog.Prefix
+}
+
+// GetMaxSnapshotBytes bounds the snapshots that the service sends and asks for.
+func (service *Service) GetMaxSnapshotBytes() int {
+	sizeBytes := max(round.MaxUnloggedSnapshotBytes, service.certifiedSnapshotBytes)
+	if stored := service.GetStored(); stored != nil {
+		return max(sizeBytes, len(stored.SnapshotBytes))
+	}
+	return sizeBytes
 }
 
 func (service *Service) listSnapshotItems() []transfer.Item {
@@ -43,10 +55,13 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 	if !slices.ContainsFunc(service.ListSources(), isAhead) || service.isHistoryAwaited() {
 		return nil
 	}
-	request := SnapshotRequest{Round: minRound - 1, History: service.getLocalHistory().makeRequest()}
+	request := SnapshotRequest{
+		Round: minRound - 1, History: service.getLocalHistory().makeRequest(),
+		CertifiedSizeBytes: service.certifiedSnapshotBytes,
+	}
 	message := wire.NewMessage(wire.KindSnapshotRequest, request)
-	item := service.newItem(&service.snapshots, wire.KindSnapshot, message, len(state.SnapshotBytes), isCandidate)
-	return []transfer.Item{item}
+	sizeBytes := max(len(state.SnapshotBytes), service.certifiedSnapshotBytes)
+	return []transfer.Item{service.newItem(&service.snapshots, wire.KindSnapshot, message, sizeBytes, isCandidate)}
 }
 
 // getMinSnapshotRound returns the first round that block sync is not expected to reach. A heartbeat only selects whom
@@ -74,7 +89,11 @@ func (service *Service) serveSnapshot(from identity.PublicKey, message wire.Mess
 		opening := service.Log.RequireProof(context.GetOpeningIndex(), local.checkpoint)
 		history := local.answerRequest(request.History)
 		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
-		return new(wire.NewMessage(wire.KindSnapshot, header).WithBody(context.SnapshotBytes))
+		answer := wire.NewMessage(wire.KindSnapshot, header)
+		if len(context.SnapshotBytes) > max(round.MaxUnloggedSnapshotBytes, request.CertifiedSizeBytes) {
+			return &answer
+		}
+		return new(answer.WithBody(context.SnapshotBytes))
 	})
 }
 
@@ -84,6 +103,7 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 		return
 	}
 	local := service.getLocalHistory()
+	certifiedBytes := service.certifiedSnapshotBytes
 	history := &History{Epochs: header.Epochs, Checkpoint: header.Opening.GetCheckpoint(), Prefix: header.Prefix}
 	service.checkAnswer(&service.snapshots, from, wire.KindSnapshot, func() (func(), error) {
 		result := local.compareHistory(history)
@@ -93,7 +113,17 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 		if result.err != nil {
 			return nil, result.err
 		}
-		snapshot, err := verifySnapshot(result.verifier, header.Opening, body)
+		opening, err := auditlog.VerifyEntry[auditlog.RoundOpen](
+			result.verifier, header.Opening, auditlog.TypeRoundOpen)
+		if err != nil {
+			return nil, err
+		}
+		if len(body) == 0 && opening.SnapshotSizeBytes > certifiedBytes {
+			return func() {
+				service.certifiedSnapshotBytes = max(service.certifiedSnapshotBytes, opening.SnapshotSizeBytes)
+			}, nil
+		}
+		snapshot, err := verifySnapshot(result.verifier, opening, body)
 		if err != nil {
 			return nil, err
 		}
@@ -111,11 +141,7 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 	})
 }
 
-func verifySnapshot(verifier *auditlog.Verifier, proof auditlog.Proof, body []byte) (*round.Snapshot, error) {
-	opening, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, proof, auditlog.TypeRoundOpen)
-	if err != nil {
-		return nil, err
-	}
+func verifySnapshot(verifier *auditlog.Verifier, opening *auditlog.RoundOpen, body []byte) (*round.Snapshot, error) {
 	if digest := wire.HashBytes(body); digest != opening.SnapshotDigest || opening.Epoch != verifier.GetEpoch() {
 		return nil, fmt.Errorf("snapshot has digest %v in epoch %d, expected %v in epoch %d",
 			digest, opening.Epoch, opening.SnapshotDigest, verifier.GetEpoch())

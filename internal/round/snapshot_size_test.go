@@ -1,0 +1,66 @@
+package round_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
+)
+
+func TestSnapshotWithTheBudgetsOfAllWorkstationsDecodes(t *testing.T) {
+	snapshot := *newStudyLedger(t, 4, 0, 1).Snapshot
+	snapshot.WorkstationRhos = map[string]differential.Decimal{}
+	for id := range membership.MaxWorkstations {
+		snapshot.WorkstationRhos[fmt.Sprint(id)] = 1
+	}
+	_, err := round.DecodeSnapshot(wire.Encode(snapshot))
+	requireEqual(t, "the error", err, nil)
+}
+
+func TestConsentsOfAHospitalHaveALimitAcrossStudies(t *testing.T) {
+	ledger := newStudyLedger(t, 4, 0, 0) // Each quota is 1.
+	ledger.skipsChecks = true
+	name := strings.Repeat("w", membership.MaxNameBytes)
+	enrollment := governance.Enrollment{Name: name, Key: deriveKey(name).GetPublicKey(), MaxSampleCount: 1}
+	ledger.requireOutcome(1, governance.Action{Enroll: []governance.Enrollment{enrollment}}, "")
+	joinByName := func(id membership.StudyID, expected string) {
+		t.Helper()
+		consent := ledger.newConsent(1, id)
+		consent.Workstations = []string{name}
+		ledger.requireOutcome(1, ledger.signConsent(1, consent), expected)
+	}
+	const lastID = 81 // 80 names of 102 bytes fit 8 KiB.
+	for id := membership.StudyID(1); id < lastID; id++ {
+		ledger.applyChange(newStudyChange(fmt.Sprint("study", id), []int{0, 1, 2}, newExactSettings()))
+		joinByName(id, "")
+		ledger.applyChange(governance.Change{Kind: governance.EndStudy, Study: id})
+	}
+	ledger.applyChange(newStudyChange("last", []int{0, 1, 2}, newExactSettings()))
+	joinByName(lastID, "bytes of workstation names")
+	ledger.joinStudy(lastID, 1)
+	ledger.leaveStudy(1, 1)
+	joinByName(lastID, "")
+	joinByName(lastID, "")
+}
+
+func TestRetainedRoundsHaveALimitAcrossStudies(t *testing.T) {
+	ledger := newStudyLedger(t, 4, 0, 1)
+	newChange := func(name, roundCount string) governance.Change {
+		return newStudyChange(name, []int{0, 1, 2}, values{"privacy": "exact", "retained_rounds": roundCount})
+	}
+	for index := range 15 {
+		ledger.applyChange(newChange(fmt.Sprint("study", index), "4096"))
+	}
+	ledger.applyChange(newChange("small", "2"))
+	ledger.requireOutcome(0, newProposal(newChange("last", "4096")), "retained_rounds of all studies")
+	ledger.applyChange(newChange("last", "4094"))
+	ledger.applyChange(newQueryChange("ages", []int{0, 1, 2}, false))
+	ledger.requireOutcome(0, newProposal(governance.Change{
+		Kind: governance.SetSettings, Study: 16, Settings: values{"retained_rounds": "3"},
+	}), "retained_rounds of all studies")
+}
