@@ -13,8 +13,9 @@ A standby halves the round in which validators fall silent, and is the only fail
 | A flag of `workstation run` | It needs an edited unit and a restart, and the enrollment still needs the operator |
 | **An invitation, as for `workstation join`** | The operator's command prints the workstation's one command. No file travels, and the ledger's action is the existing one |
 
-The invitation's secret alone enrolls nothing: the request must come from the named workstation's key, and name the operator's address. The standby has a key of its own,
-so the two are revoked separately. Colleagues already learned a standby's address from the certified opening.
+The invitation's secret alone enrolls nothing: the request must come from the named workstation's key, and name the operator's address. The standby has a key of its own. The two were first revoked
+separately, which left a stolen machine a key. The enrollment now names the workstation's key, and the end of a round revokes a standby whose workstation has lost that key for any reason.
+A second action of `hospital revoke` would have missed a new key under the same name, and a key that another hospital reclaims. Colleagues already learned a standby's address from the certified opening.
 
 ## Process
 

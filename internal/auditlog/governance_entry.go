@@ -116,11 +116,12 @@ type Auditor struct {
 // Standby holds the record of a standby gateway that was enrolled or revoked. It replaces the hospital's earlier one.
 type Standby struct {
 	Header
-	Hospital     string             `json:"hospital"`
-	Key          identity.PublicKey `json:"key"`
-	Address      string             `json:"address"`
-	LocalAddress string             `json:"local_address,omitempty"`
-	IsRevoked    bool               `json:"revoked,omitempty"`
+	Hospital       string             `json:"hospital"`
+	Key            identity.PublicKey `json:"key"`
+	Address        string             `json:"address"`
+	LocalAddress   string             `json:"local_address,omitempty"`
+	WorkstationKey identity.PublicKey `json:"workstation_key,omitzero"`
+	IsRevoked      bool               `json:"revoked,omitempty"`
 }
 
 // Acceptance holds the privacy policy that a hospital has signed. It replaces the hospital's earlier one.

@@ -159,7 +159,7 @@ func newHospitalEnrollCommand() *cobra.Command {
 func newHospitalRevokeCommand() *cobra.Command {
 	return configureOwnActionCommand(&cobra.Command{
 		Use:   "revoke NAME...",
-		Short: "Revoke workstations; the credit that they have earned stays",
+		Short: "Revoke workstations, and a standby that runs on one; the credit that they have earned stays",
 		Args:  cobra.MinimumNArgs(1),
 	}, "revoked", func(_ context.Context, _ *operator.Client, names []string) ([]governance.Action, int, error) {
 		var actions []governance.Action

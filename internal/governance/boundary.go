@@ -123,6 +123,7 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		}
 	}
 	if transition.Membership != boundary.Current {
+		transition.Membership = revokeLostStandbys(transition.Membership)
 		transition.Entries = append(transition.Entries, boundary.listChangedRecords(transition.Membership)...)
 	}
 	return transition

@@ -3,6 +3,7 @@ package governance
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
@@ -29,8 +30,34 @@ func (enrollment *StandbyEnrollment) applyTo(members *membership.Membership, hos
 		}
 	}
 	hospital.Standby = standby
+	if hasLostWorkstation(members, hospital) {
+		return fmt.Errorf("hospital %q has no enrolled workstation with key %v to run the standby",
+			hospital.Name, standby.WorkstationKey)
+	}
 	claim := Enrollment{Key: standby.Key, PossessionProof: enrollment.PossessionProof}
 	return ReclaimKeys(members, hospital.Name, []Enrollment{claim})
+}
+
+// hasLostWorkstation reports whether the standby of hospital runs on a workstation whose key is not active.
+func hasLostWorkstation(members *membership.Membership, hospital *membership.Hospital) bool {
+	key := hospital.Standby.WorkstationKey
+	isHost := func(workstation membership.Workstation) bool {
+		return workstation.Key == key && workstation.Hospital == hospital.Name && !workstation.IsRevoked
+	}
+	return key != identity.PublicKey{} && !slices.ContainsFunc(members.Workstations, isHost)
+}
+
+// revokeLostStandbys returns members, or a copy without the standbys whose workstation's key has ended. Whoever has
+// taken that machine holds the standby's key too.
+func revokeLostStandbys(members *membership.Membership) *membership.Membership {
+	for index := range members.Hospitals {
+		if hasLostWorkstation(members, &members.Hospitals[index]) {
+			members = new(*members)
+			members.Hospitals = slices.Clone(members.Hospitals)
+			members.Hospitals[index].Standby = membership.Standby{}
+		}
+	}
+	return members
 }
 
 // listChangedStandbys returns an entry for each hospital of current whose standby differs in next.
@@ -46,7 +73,7 @@ func listChangedStandbys(header auditlog.Header, current, next []membership.Hosp
 		logged := cmp.Or(standby, hospital.Standby)
 		entries = append(entries, auditlog.Standby{
 			Header: header, Hospital: hospital.Name, Key: logged.Key, Address: logged.Address,
-			LocalAddress: logged.LocalAddress, IsRevoked: !standby.IsEnrolled(),
+			LocalAddress: logged.LocalAddress, WorkstationKey: logged.WorkstationKey, IsRevoked: !standby.IsEnrolled(),
 		})
 	}
 	return entries

@@ -14,6 +14,8 @@ type Standby struct {
 	Address string `json:"address"`
 	// LocalAddress, if not empty, replaces Address for the hospital's workstations.
 	LocalAddress string `json:"local_address,omitempty"`
+	// WorkstationKey is that of the workstation whose machine holds Key, or zero on a server.
+	WorkstationKey identity.PublicKey `json:"workstation_key,omitzero"`
 }
 
 // IsEnrolled reports whether standby is not the zero value.

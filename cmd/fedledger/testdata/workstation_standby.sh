@@ -42,6 +42,10 @@ for name in north-ct north-mri; do wait_until has_new_receipt $name; done
 
 start_validator north
 wait_until_ready north
-fedledger gateway revoke --directory north --wait
+# Whoever has the workstation holds the standby's key too.
+expect_output $address fedledger governance show --directory north --json
+fedledger hospital revoke north-ct --directory north --wait
+fedledger governance show --directory north --json > overview.json
+if grep $address overview.json; then exit 1; fi
 mv north-ct/standby removed-standby
 wait_until grep 'its directory has been removed' north-ct.log

@@ -74,6 +74,7 @@ func (offer *StandbyOffer) readEnrollment(request *http.Request) (*governance.St
 		return nil, fmt.Errorf("the standby has address %q and local address %q, expected only address %q",
 			standby.Address, standby.LocalAddress, offer.Address)
 	}
+	enrollment.Standby.WorkstationKey = key
 	return enrollment, nil
 }
 

@@ -37,6 +37,7 @@ func TestOnlyTheInvitedWorkstationEnrollsAStandbyAtTheInvitedAddress(t *testing.
 	requireResult(t, send(invitedKey, moved), "expected only address")
 	requireResult(t, send(invitedKey, redirected), "expected only address")
 	requireResult(t, send(invitedKey, expected), "")
+	expected.WorkstationKey = offer.WorkstationKey
 	if actual := <-received; actual == nil || actual.Standby != expected {
 		t.Errorf("the enrollment is %+v, expected %+v", actual, expected)
 	}
