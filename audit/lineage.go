@@ -43,10 +43,11 @@ type LineageStep struct {
 	Rounds []uint64 `json:"rounds"`
 	// ModelDigest is that of the model after the step.
 	ModelDigest string `json:"model_digest"`
-	// The remaining fields need StepTrained. TrainerDigest is that of the terms, which the study "default" lacks.
-	TermsDigest   string            `json:"terms_digest,omitempty"`
-	TrainerDigest string            `json:"trainer_digest,omitempty"`
-	Configuration map[string]string `json:"configuration,omitempty"`
+	// The remaining fields need StepTrained. The three digests are from the terms, which the study "default" lacks.
+	TermsDigest    string            `json:"terms_digest,omitempty"`
+	TrainerDigest  string            `json:"trainer_digest,omitempty"`
+	ManifestDigest string            `json:"manifest_digest,omitempty"`
+	Configuration  map[string]string `json:"configuration,omitempty"`
 	// Privacy is the policy. It is empty before protocol 5.
 	Privacy string `json:"privacy,omitempty"`
 	// Budget is the cost of all the study's releases up to the step's last round, discarded ones included.
@@ -145,8 +146,8 @@ func (graph *modelGraph) visitEntry(replay *replay, entry entry, _ []byte) {
 				Kind: StepTrained, Study: study.getName(), TermsDigest: formatOptionalDigest(study.TermsDigest),
 				TrainerDigest: formatOptionalDigest(study.Terms.Trainer), Configuration: study.getRoundConfiguration(),
 				Privacy: string(study.Settings.Privacy), Budget: study.newPrivacyReport(),
-				Contributors: graph.pending.listSorted(),
-				Query:        cmp.Or(study.Terms.Query, &membership.Query{}).Definition,
+				Contributors: graph.pending.listSorted(), ManifestDigest: formatOptionalDigest(study.Terms.Manifest),
+				Query: cmp.Or(study.Terms.Query, &membership.Query{}).Definition,
 			})
 		}
 		clear(graph.pending)

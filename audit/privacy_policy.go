@@ -39,6 +39,23 @@ func (state *ledgerState) newRoundCredits(study *studyState) roundCredits {
 	return credits
 }
 
+// recordAcceptance requires the hospital's own signature, so not even a quorum can accept a policy for it. The key is
+// that of the ended round, because the entry may follow that of its replacement.
+func (state *ledgerState) recordAcceptance(record *auditlog.Acceptance) error {
+	study := state.Studies[0]
+	acceptance := &record.Acceptance
+	key := state.getHospitalKey(state.RoundHospitals, record.Hospital)
+	switch previous := study.Acceptances[record.Hospital]; {
+	case !acceptance.IsSigned() || acceptance.Key != key || !acceptance.Verify(state.Domain.Ledger):
+		return fmt.Errorf("the acceptance is not signed by the key of hospital %q", record.Hospital)
+	case !acceptance.Supersedes(previous):
+		return fmt.Errorf("the acceptance of hospital %q has sequence %d, expected more than %d",
+			record.Hospital, acceptance.Sequence, previous.Sequence)
+	}
+	study.Acceptances = study.Acceptances.Insert(record.Hospital, *acceptance)
+	return nil
+}
+
 // checkConsent requires that the study is running, and that the hospital has agreed to contribution.
 func (state *ledgerState) checkConsent(contribution *auditlog.Contribution) error {
 	study := state.getRoundStudy()

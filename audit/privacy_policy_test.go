@@ -90,9 +90,13 @@ func (log *policyLog) voteSettings(values map[string]string) *policyLog {
 }
 
 func (log *policyLog) accept(hospitalIndex int, privacy membership.Privacy) *policyLog {
-	name := getHospitalName(hospitalIndex)
-	acceptance := membership.SignAcceptance(deriveKey(name), log.domain.Ledger, membership.Policy{Privacy: privacy}, 1)
-	log.appendEntry(auditlog.Acceptance{
+	return log.acceptWithKey(hospitalIndex, getHospitalName(hospitalIndex), privacy, 1)
+}
+
+func (log *policyLog) acceptWithKey(index int, keyName string, privacy membership.Privacy, sequence uint64) *policyLog {
+	name, policy := getHospitalName(index), membership.Policy{Privacy: privacy}
+	acceptance := membership.SignAcceptance(deriveKey(keyName), log.domain.Ledger, policy, sequence)
+	log.appendEdited(&auditlog.Acceptance{
 		Header: log.newHeader(auditlog.TypeAcceptance), Hospital: name, Acceptance: *acceptance,
 	})
 	return log
@@ -143,6 +147,38 @@ func TestCohortAndAcceptancesAreVerified(t *testing.T) {
 				contribution.Weight = 7
 			}
 		}).runRound(trainedModel, 0, 1, 2),
+	})
+}
+
+func TestOnlyItsHospitalSignsAnAcceptance(t *testing.T) {
+	replaceKey := func(log *policyLog) *policyLog {
+		log.appendEntry(auditlog.Hospital{
+			Header: log.newHeader(auditlog.TypeHospital), Hospital: "hospital-3", Key: deriveKey("new").GetPublicKey(),
+		})
+		return log
+	}
+	raiseSequence := func(entry any) { entry.(*auditlog.Acceptance).Acceptance.Sequence++ }
+	requireVerdicts(t, map[string]*policyLog{
+		"is not signed":         newCohortLog().acceptWithKey(3, "hospital-2", "exact", 1),
+		"not signed by the key": newCohortLog().forge(raiseSequence).accept(3, "exact"),
+		"expected more than 2":  newCohortLog().acceptWithKey(3, "hospital-3", "cohort", 2).accept(3, "exact"),
+		"signed by the key of":  replaceKey(newCohortLog()).runRound(wire.Digest{}).accept(3, "exact"),
+
+		"valid in the key's last round": replaceKey(newCohortLog()).accept(3, "exact"),
+		"valid with a new key": replaceKey(newCohortLog().accept(3, "cohort")).runRound(wire.Digest{}).
+			acceptWithKey(3, "new", "exact", 1),
+	})
+}
+
+func TestRollbackRestoresAnEarlierModelOfItsStudy(t *testing.T) {
+	rollBack := func(model wire.Digest) *policyLog {
+		return newCohortLog().runRound(wire.Digest{2}, 0, 1, 2).
+			vote(governance.Change{Kind: governance.RollBack, Model: model}).runRound(wire.Digest{})
+	}
+	requireVerdicts(t, map[string]*policyLog{
+		"valid to the founding model": rollBack(wire.Digest{9}),
+		"valid to a trained model":    rollBack(trainedModel),
+		"has never had":               rollBack(wire.Digest{3}),
 	})
 }
 

@@ -73,6 +73,7 @@ func (replay *replay) loadState(frontier auditlog.Frontier) (isFound bool) {
 		return false
 	}
 	replay.state = saved
+	replay.models = nil
 	replay.tree = newSampledTree(frontier, replay.genesis.witnessed.heads)
 	return true
 }

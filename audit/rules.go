@@ -153,8 +153,7 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	case *auditlog.Task:
 		return state.recordTask(body)
 	case *auditlog.Acceptance:
-		study := state.Studies[0]
-		study.Acceptances = study.Acceptances.Insert(body.Hospital, body.Acceptance)
+		return state.recordAcceptance(body)
 	case *auditlog.Hospital:
 		state.Hospitals[body.Hospital] = *body
 	case *auditlog.Workstation:

@@ -97,7 +97,7 @@ func (state *ledgerState) recordConsent(record *auditlog.Consent) error {
 			record.Hospital, consent.Study)
 	}
 	switch previous := study.Consents[record.Hospital]; {
-	case consent.Key != state.getHospitalKey(record.Hospital) || !consent.Verify(state.Domain.Ledger):
+	case consent.Key != state.getHospitalKey(state.Hospitals, record.Hospital) || !consent.Verify(state.Domain.Ledger):
 		return fmt.Errorf("the consent is not signed by the key of hospital %q", record.Hospital)
 	case consent.Key == previous.Key && consent.Sequence <= previous.Sequence:
 		return fmt.Errorf("the consent of hospital %q has sequence %d, expected more than %d",
@@ -110,9 +110,9 @@ func (state *ledgerState) recordConsent(record *auditlog.Consent) error {
 	return nil
 }
 
-func (state *ledgerState) getHospitalKey(name string) identity.PublicKey {
+func (state *ledgerState) getHospitalKey(hospitals map[string]auditlog.Hospital, name string) identity.PublicKey {
 	founders := state.founding.Hospitals
-	key := state.Hospitals[name].Key
+	key := hospitals[name].Key
 	if index := membership.FindHospital(founders, name); index >= 0 {
 		return cmp.Or(key, founders[index].Key)
 	}
@@ -123,5 +123,5 @@ func (state *ledgerState) getHospitalKey(name string) identity.PublicKey {
 func (state *ledgerState) hasJoined(study *studyState, hospital string) bool {
 	consent, isFound := study.Consents[hospital]
 	return isFound && !consent.HasLeft && consent.Terms == study.TermsDigest &&
-		consent.Key == state.getHospitalKey(hospital)
+		consent.Key == state.getHospitalKey(state.Hospitals, hospital)
 }

@@ -20,12 +20,13 @@ later entries must then equal its own state.
   65,535 bytes, so each contribution states its hospital's count, under differential privacy only.
 - **A default cohort** is not in the log, only its digest. Recomputing it depends on the order of changes within one
   boundary. The auditor instead hashes the credited names of each release.
-- **Acceptances' signatures are not checked.** The ledger leaves them to the workstations, so one faulty hospital could
-  make an honest log `tampered`. The ledger does verify consents, and so the auditor does.
+- **Acceptances' signatures** were first left to the workstations, so the auditor could not check them: one faulty hospital would have
+  made an honest log `tampered`. A quorum could thus log a forged or replayed one. The ledger now verifies them like consents, and so does the auditor.
 - **Caches of protocols 3 and 4** stay valid, but hold no settings. An upgraded ledger therefore counts as `exact` until
   its first vote for a policy, and `undecided` is not verified.
-- **A rollback's target** is not checked against the study's earlier models, because that set would be part of each cached
-  state. `audit lineage` shows a foreign model as `initial`, or as `restored` from the other study.
+- **A rollback's target** must be an earlier model of the study, or a lead could install any model beside a lying quorum. That set would make
+  the cache quadratic, so only a replay from the first entry has it, as in `verify` and `lineage`. The target's round and manifest are not compared.
+- **A query's manifest** must be that of its definition. `audit query` and the dashboard computed an answer without that check, which `query result` had.
 
 Two false verdicts were found after the forged-log tests passed, both because those tests' honest logs were written from
 the same understanding as the rules. The simulator found that a lead's query inherits the study's configuration. Rereading

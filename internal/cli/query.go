@@ -152,12 +152,9 @@ func newAuditQueryCommand() *cobra.Command {
 			return nil, err
 		}
 		step := lineage.Steps[len(lineage.Steps)-1]
-		if step.Query == nil {
-			return nil, fmt.Errorf("%s is a model of study %q, expected the result of a query", paths[0], step.Study)
-		}
-		definition, err := query.Decode(step.Query)
+		definition, err := decodeAuditedQuery(step)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s: %w", paths[0], err)
 		}
 		result := queryResult{Name: step.Study}
 		for _, contributor := range step.Contributors {
@@ -167,4 +164,15 @@ func newAuditQueryCommand() *cobra.Command {
 	})
 	formatAnswer = addAnswerFlags(command)
 	return command
+}
+
+func decodeAuditedQuery(step audit.LineageStep) (*query.Definition, error) {
+	if step.Query == nil {
+		return nil, fmt.Errorf("the file is a model of study %q, expected the result of a query", step.Study)
+	}
+	var manifest wire.Digest
+	if err := manifest.UnmarshalText([]byte(step.ManifestDigest)); err != nil {
+		return nil, err
+	}
+	return query.DecodeWithManifest(step.Query, manifest)
 }

@@ -29,7 +29,6 @@ func (change *Change) GetPolicy() (policy membership.Policy, isSet bool) {
 	return policy, true
 }
 
-// validateAcceptance leaves the signature to the workstations: the payload's own signature proves the author.
 func (action *Action) validateAcceptance() error {
 	if action.Accept == nil {
 		return nil
@@ -44,6 +43,8 @@ func (executor *Executor) checkAcceptance(hospital membership.Hospital, acceptan
 	switch previous := executor.next.Acceptances[hospital.Name]; {
 	case acceptance.Key != hospital.Key:
 		return fmt.Errorf("the acceptance has key %v, expected the hospital's key %v", acceptance.Key, hospital.Key)
+	case !acceptance.Verify(executor.studies.Ledger):
+		return errors.New("the acceptance is not signed for this ledger")
 	case *acceptance != previous && !acceptance.Supersedes(previous):
 		return fmt.Errorf("the acceptance has sequence %d, expected more than %d",
 			acceptance.Sequence, previous.Sequence)
@@ -67,7 +68,8 @@ func (executor *Executor) acceptPolicy(hospital membership.Hospital, acceptance 
 func (executor *Executor) attachAcceptance(id uint64, hospital string, acceptance *membership.Acceptance) {
 	proposal := FindProposal(executor.state.Open, id)
 	policy, isSet := proposal.Change.GetPolicy()
-	if isSet && !proposal.Change.IsForOtherStudy() && acceptance != nil && acceptance.Policy == policy {
+	if isSet && !proposal.Change.IsForOtherStudy() && acceptance != nil && acceptance.Policy == policy &&
+		acceptance.Verify(executor.studies.Ledger) {
 		proposal.Acceptances = proposal.Acceptances.Insert(hospital, *acceptance)
 	}
 }

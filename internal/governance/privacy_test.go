@@ -72,6 +72,24 @@ func TestQuorumAcceptsAWeakerPolicyOnlyForItself(t *testing.T) {
 	}
 }
 
+// The log has each acceptance, and auditors verify its signature.
+func TestAcceptanceNeedsAValidSignature(t *testing.T) {
+	ledger := newCohortLedger(t)
+	forged := newAcceptance(0, exactPolicy, 1)
+	forged.Sequence++
+	ledger.requireRefused(0, Action{Accept: forged}, "not signed")
+	vote := newProposeAction(Change{Kind: SetSettings, Settings: map[string]string{"privacy": "exact"}})
+	vote.Accept = forged
+	id := ledger.requireAccepted(0, vote)
+	ledger.requireAccepted(1, ledger.newApproval(id))
+	ledger.requireAccepted(2, ledger.newApproval(id))
+	ledger.finishRound()
+	ledger.requireOutcome(id, auditlog.OutcomeApplied)
+	if count := countEntries[auditlog.Acceptance](ledger.entries); count != 0 {
+		t.Errorf("the log has %d acceptances, expected none", count)
+	}
+}
+
 func TestApprovalAcceptsNothingUntilItIsApplied(t *testing.T) {
 	ledger := newCohortLedger(t)
 	ledger.voteForPolicy(newSettingsChange("privacy", "exact"), 1, 3)

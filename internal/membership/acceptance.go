@@ -92,6 +92,11 @@ func (acceptance *Acceptance) ComputeDigest(ledger wire.Digest) wire.Digest {
 	return wire.Domain{Ledger: ledger}.Hash("privacy-acceptance", acceptance.Policy, acceptance.Sequence)
 }
 
+// Verify reports whether Key has signed acceptance for ledger.
+func (acceptance *Acceptance) Verify(ledger wire.Digest) bool {
+	return acceptance.Key.Verify(acceptance.ComputeDigest(ledger), acceptance.Signature)
+}
+
 // IsSigned reports whether a hospital has submitted acceptance. It does not verify the signature.
 func (acceptance *Acceptance) IsSigned() bool { return acceptance.Key != identity.PublicKey{} }
 

@@ -44,14 +44,14 @@ func (handler *handler) serveQuery(writer http.ResponseWriter, request *http.Req
 		if index < 0 {
 			return newTextResponse(http.StatusNotFound, "this hospital has joined no answered query %q", name)
 		}
-		encoding := studies[index].Membership.GetQuery().Definition
+		terms := studies[index].Membership.Terms
 		file := inspection.LoadArtifact(studies[index].Model)
 		if file == nil {
 			return newTextResponse(http.StatusServiceUnavailable, "this validator has not fetched the result yet")
 		}
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			var result *answer.Answer
-			definition, err := query.Decode(encoding)
+			definition, err := query.DecodeWithManifest(terms.Query.Definition, terms.Manifest)
 			if err == nil {
 				result, err = answer.Compute(definition, file, true)
 			}

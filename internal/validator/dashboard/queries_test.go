@@ -39,6 +39,7 @@ func newQueryLedger(t *testing.T) *testLedger {
 		study := membership.Study{Terms: &membership.Terms{Study: membership.StudyID(1 + index), Plan: membership.Plan{
 			Name: name, Participants: []string{"hospital-0"}, Query: &membership.Query{Definition: definition.Encode()},
 		}}}
+		study.Terms.Manifest = wire.HashBytes(wire.Encode(definition.NewManifest()))
 		study.Consents = map[string]membership.Consent{"hospital-0": {HasLeft: name == "foreign"}}
 		snapshot.Membership.PutStudy(study)
 		snapshot.StudyStates = append(snapshot.StudyStates, wire.NewImmutable(round.StudyState{
@@ -61,6 +62,19 @@ func TestOnlyJoinedAndAnsweredQueriesAreServed(t *testing.T) {
 		if actual != expected || strings.Contains(body, `"suppressed":true`) != (name == "cohort") {
 			t.Errorf("query %q: status %d, expected %d; body %.200s", name, actual, expected, body)
 		}
+	}
+}
+
+func TestQueryWithAnotherManifestHasNoAnswer(t *testing.T) {
+	ledger := newQueryLedger(t)
+	adjustInspection := ledger.adjustInspection
+	ledger.adjustInspection = func(inspection *core.Inspection) {
+		adjustInspection(inspection)
+		inspection.Snapshot.Membership.GetStudy(1).Terms.Manifest = wire.Digest{1}
+	}
+	status, body := ledger.sendRequest(t, http.MethodGet, "localhost", "/api/query?name=noisy")
+	if status != http.StatusUnprocessableEntity || !strings.Contains(body, "manifest is not that") {
+		t.Errorf("status %d with body %.200q, expected a refusal of the manifest", status, body)
 	}
 }
 
