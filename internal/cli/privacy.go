@@ -18,7 +18,7 @@ func describePrivacy(privacy membership.Privacy) string {
 
 func describeFoundingPrivacy(members *membership.Membership) string {
 	text := describePrivacy(members.Settings.GetPrivacy())
-	if noise := members.DescribeNoise(0, members.SumEnrolledSamples()); noise != "" {
+	if noise := members.DescribeNoise(0, 0, members.SumEnrolledSamples()); noise != "" {
 		text += "; " + noise
 	}
 	return text
@@ -41,7 +41,7 @@ func describeNoise(overview *governance.Overview, change *governance.Change) str
 	if change != nil && change.Kind != governance.SetConfiguration && members.Settings.Update(change.Settings) != nil {
 		return "" // The ledger rejects the change.
 	}
-	return members.DescribeNoise(overview.SpentRho, overview.EnrolledSamples)
+	return members.DescribeNoise(overview.SpentRho, overview.AbortedRho, overview.EnrolledSamples)
 }
 
 func newAcceptPrivacyCommand() *cobra.Command {

@@ -122,7 +122,7 @@ func writeTerms(table io.Writer, overview *governance.Overview) {
 		fmt.Fprintf(table, "cohort\t%s\n", cohort)
 	}
 	if budget := overview.Settings.GetBudget(overview.SpentRho); budget != nil {
-		fmt.Fprintf(table, "budget\t%s\n", budget.Describe(overview.Settings.GetDelta()))
+		fmt.Fprintf(table, "budget\t%s\n", budget.DescribeWithAborts(overview.AbortedRho, overview.Settings.GetDelta()))
 	}
 	writeQuery(table, terms.Query, terms.Manifest)
 	for _, disclosure := range listDisclosures(overview) {

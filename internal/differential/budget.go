@@ -69,13 +69,20 @@ func (uncharged Uncharged) CountRemainingRounds(budget Budget) uint64 {
 	return budget.CountRemainingRounds()
 }
 
-// DescribeBudget extends Budget.Describe with the uncharged rounds.
-func (uncharged Uncharged) DescribeBudget(budget Budget, delta float64) string {
+// DescribeWithAborts extends Describe with abortedRho, which is that of Uncharged.
+func (budget Budget) DescribeWithAborts(abortedRho Decimal, delta float64) string {
 	text := budget.Describe(delta)
-	if count := uncharged.CountRemainingRounds(budget); count < budget.CountRemainingRounds() {
+	count := Uncharged{AbortedRho: abortedRho}.CountRemainingRounds(budget)
+	if count < budget.CountRemainingRounds() {
 		text += fmt.Sprintf(", but only %d for a workstation that has uploaded to each aborted round", count)
 	}
-	return fmt.Sprintf("%s. Releases without noise since protocol 5: %d", text, uncharged.NoiselessReleaseCount)
+	return text
+}
+
+// DescribeBudget extends Budget.Describe with the uncharged rounds.
+func (uncharged Uncharged) DescribeBudget(budget Budget, delta float64) string {
+	return fmt.Sprintf("%s. Releases without noise since protocol 5: %d",
+		budget.DescribeWithAborts(uncharged.AbortedRho, delta), uncharged.NoiselessReleaseCount)
 }
 
 // DescribeEpsilon is Budget.Describe for converted values. No accountant knows whether another policy has released a

@@ -115,6 +115,8 @@ type Overview struct {
 	RefusingHospitals []string `json:"refusing_hospitals,omitempty"`
 	// SpentRho is the cost of the releases with differential privacy before Round.
 	SpentRho differential.Decimal `json:"spent_rho,omitempty"`
+	// AbortedRho is that of differential.Uncharged, under any current policy.
+	AbortedRho differential.Decimal `json:"aborted_rho,omitempty"`
 	// DefaultCohort is the result of Membership.GetDefaultCohort.
 	DefaultCohort string `json:"-" cbor:"default_cohort,omitempty"`
 	// JoinedWorkstations holds the active ones of each hospital that has joined the study with any. The lists are empty

@@ -65,9 +65,11 @@ func (settings *Settings) expandEpsilon(values map[string]string) error {
 	return nil
 }
 
-// DescribeNoise returns the budget after spentRho, and compares the noise of a round with its largest signal. The
-// result is empty without differential privacy. enrolledSamples is the result of SumEnrolledSamples.
-func (membership *Membership) DescribeNoise(spentRho differential.Decimal, enrolledSamples map[string]uint64) string {
+// DescribeNoise returns the budget after spentRho and abortedRho, and compares the noise of a round with its largest
+// signal. The result is empty without differential privacy. enrolledSamples is the result of SumEnrolledSamples.
+func (membership *Membership) DescribeNoise(
+	spentRho, abortedRho differential.Decimal, enrolledSamples map[string]uint64,
+) string {
 	settings := &membership.Settings
 	if !settings.IsDifferential() {
 		return ""
@@ -89,12 +91,13 @@ func (membership *Membership) DescribeNoise(spentRho differential.Decimal, enrol
 		hospitalCount = len(membership.ListParticipants())
 	}
 	calibration := membership.NewCalibration(hospitalCount - membership.GetCollusionLimit())
+	budget := settings.GetBudget(spentRho).DescribeWithAborts(abortedRho, settings.GetDelta())
 	if membership.Manifest.IsSummed() {
 		calibration.ParameterCount = len(membership.Manifest.Tensors) - 1 // Each tensor of sums has an equal share.
 		return fmt.Sprintf("%s. The noise of a count has a standard deviation of about %.3g",
-			settings.GetBudget(spentRho).Describe(settings.GetDelta()), calibration.ComputeRelativeNoise(hospitalCount))
+			budget, calibration.ComputeRelativeNoise(hospitalCount))
 	}
 	return fmt.Sprintf("%s. The noise of a round is as large as the steps of %.0f %ss in one direction, and the "+
-		"enrollments allow at most %d", settings.GetBudget(spentRho).Describe(settings.GetDelta()),
+		"enrollments allow at most %d", budget,
 		calibration.ComputeRelativeNoise(hospitalCount), settings.PrivacyUnit, unitCount)
 }

@@ -23,6 +23,7 @@ func (state *State) GetOverview(hospital string, id membership.StudyID, proposal
 	overview.Epoch = state.Domain.Epoch
 	overview.Model = view.Model
 	overview.SpentRho = view.SpentRho
+	overview.AbortedRho = view.AbortedRho
 	for _, view := range state.Snapshot.ListStudies() {
 		// A hospital sees its consent at once, although that takes effect in the next round.
 		view.Membership = state.Governance.GetNextMembership().SelectStudy(view.Membership.GetID())

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+)
+
+func TestProposalAndTermsCountTheAbortedRounds(t *testing.T) {
+	manifest, _ := model.NewFlatModel(8)
+	overview := &governance.Overview{
+		Settings: membership.GetDefaultSettings(membership.PrivacyExact), Manifest: manifest,
+		SpentRho: 2 * differential.One, AbortedRho: 3 * differential.One,
+		Study: &governance.StudyDetail{Terms: &membership.Terms{}},
+	}
+	change := &governance.Change{Kind: governance.SetSettings, Settings: map[string]string{
+		"privacy": "differential", "privacy_unit": "patient", "clip_norm": "1", "round_rho": "1", "max_rho": "10",
+	}}
+	proposal := describeNoise(overview, change)
+	if err := overview.Settings.Update(change.Settings); err != nil {
+		t.Fatal(err)
+	}
+	var terms strings.Builder
+	writeTerms(&terms, overview)
+	for _, actual := range []string{proposal, terms.String()} {
+		if expected := "8 rounds remain, but only 5 for a workstation"; !strings.Contains(actual, expected) {
+			t.Errorf("the text is %q, expected %q", actual, expected)
+		}
+	}
+}
