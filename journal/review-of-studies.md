@@ -28,12 +28,23 @@ Options that were not taken:
 - **Believing any new key for a study.** A quorum could then weaken a study's terms and sign them. With the fix it can at most undo a departure for
   unchanged terms, and only at workstations that still serve the study.
 
-## Open
+## Fixed later
 
-- A query waits until each participant has joined or declined, so one silent hospital stops one with noise. A deadline would need a due time for a study
-  without a task. Until then, end the query and propose it without that hospital.
-- A lead's exact query binds its hospitals from its creation, and so blocks overlapping ones until the lead or a quorum ends it. `query_limit` bounds
-  the repetitions. Binding at the release would move the rule into the schedule, the auditor and the simulator.
+**One silent hospital stopped a query with noise for ever.** It now waits 7 days, the default lifetime of a proposal. The study has no task until then, and validators
+end an idle round at that time. A task with a late due time was rejected on paper: the complete check-ins of those that have joined would seal the roster early.
+
+**A lead's exact query bound its hospitals from its creation.** A query now binds a hospital from its consent, and for ever once it has released. The rule is checked at the
+creation, and again at each consent. Each release needs the consent of all participants, so the hospital that two overlapping queries share stops one of them.
+
+| Detail or option | Reason |
+|---|---|
+| Leaving unbinds only from the next round | A hospital could otherwise leave after the roster, join the other query, and be in both releases |
+| A consent of a replaced key still binds | A vote can restore the key, and with it the consent |
+| Not taken: a new query ends the unjoined ones that it overlaps | One lead could then cancel another's query |
+| Not taken: the check at the release | The schedule would need the rule, and workstations would compute an answer that is then refused |
+
+Two overlapping queries can now each hold some hospitals, until one leaves. The simulator required that no two active queries overlap. It now requires the rule above at each creation and consent,
+and the promise itself at each release of shares.
 
 ## Judged right
 

@@ -40,7 +40,7 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 		}
 	}
 	return cmp.Or(executor.checkChosenWorkstations(view, hospital.Name, consent),
-		checkConsentSizes(view, hospital, consent))
+		executor.checkOverlap(view, hospital.Name), checkConsentSizes(view, hospital, consent))
 }
 
 // checkEvaluators requires that each workstation of consent, which joins a query, may read the models of source.

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,7 +44,8 @@ func (executor *Executor) admitQuery(view *membership.Membership) error {
 			"privacy=differential without", privacy, len(query.Workstations))
 	}
 	if isExact {
-		if err := checkExactCohort(view); err != nil {
+		err := cmp.Or(checkCohortHospitals(view), executor.checkOverlap(view, view.Terms.Participants...))
+		if err != nil {
 			return err
 		}
 	}
@@ -53,9 +55,8 @@ func (executor *Executor) admitQuery(view *membership.Membership) error {
 	return executor.admitEvaluation(view)
 }
 
-// checkExactCohort keeps anybody from subtracting two exact answers. It compares hospitals, because two workstations
-// of one hospital may hold the same patients.
-func checkExactCohort(view *membership.Membership) error {
+// checkCohortHospitals makes the release of an exact query need the consent of each participant.
+func checkCohortHospitals(view *membership.Membership) error {
 	cohort := view.ListCohort()
 	hasWorkstation := map[string]bool{}
 	for _, workstation := range view.Workstations {
@@ -68,22 +69,48 @@ func checkExactCohort(view *membership.Membership) error {
 			return fmt.Errorf("the exact query names no workstation of participant %q, expected at least one", name)
 		}
 	}
+	return nil
+}
+
+// checkOverlap keeps anybody from subtracting two exact answers. It refuses the study of view if that is an exact
+// query, and one of hospitals is bound to another cohort. It compares hospitals, because two workstations of one
+// hospital may hold the same patients.
+func (executor *Executor) checkOverlap(view *membership.Membership, hospitals ...string) error {
+	if !isExactQuery(&view.Study) || view.IsEnded {
+		return nil
+	}
+	cohort := view.ListCohort()
 	for _, record := range view.Studies {
 		other := record.Get()
-		isBinding := other.GetQuery() != nil && len(other.GetQuery().Workstations) > 0 &&
-			(other.HasReleased || !other.IsEnded)
-		if !isBinding || slices.Equal(other.ListCohort(), cohort) {
+		if !isExactQuery(other) {
 			continue
 		}
-		for _, name := range other.Terms.Participants {
-			if hasWorkstation[name] {
-				return fmt.Errorf("hospital %q is in the exact query %q with other workstations in its cohort, and "+
-					"the difference of two answers could expose a hospital; use that cohort, disjoint hospitals or "+
-					"privacy=differential", name, other.GetName())
-			}
+		index := slices.IndexFunc(hospitals, func(name string) bool { return executor.isBoundTo(other, name) })
+		if index >= 0 && !slices.Equal(other.ListCohort(), cohort) {
+			return fmt.Errorf("hospital %q is in the exact query %q with other workstations in its cohort, and the "+
+				"difference of two answers could expose a hospital; use that cohort, disjoint hospitals or "+
+				"privacy=differential", hospitals[index], other.GetName())
 		}
 	}
 	return nil
+}
+
+func isExactQuery(study *membership.Study) bool {
+	return study.GetQuery() != nil && len(study.GetQuery().Workstations) > 0
+}
+
+// isBoundTo reports whether query has released the sums of hospital, or can without its further consent. Leaving
+// unbinds only from the next round, because the current one may still release. A void consent binds too, because a
+// vote can restore its key.
+func (executor *Executor) isBoundTo(query *membership.Study, hospital string) bool {
+	if query.HasReleased {
+		return slices.Contains(query.Terms.Participants, hospital)
+	}
+	hasJoined := func(study *membership.Study) bool {
+		consent, isFound := study.Consents[hospital]
+		return isFound && !consent.HasLeft
+	}
+	return !query.IsEnded && (hasJoined(query) || hasJoined(cmp.Or(executor.current.GetStudy(query.GetID()), query)))
 }
 
 // admitEvaluation keeps a query from carrying a model to a hospital outside its study.

@@ -164,7 +164,7 @@ func (executor *Executor) applyStudyChange(
 	return replaceStudy(members, study), nil
 }
 
-// newDeletedStudy keeps the name, and what checkExactCohort needs. Released cohorts are identical or disjoint, so with
+// newDeletedStudy keeps the name, and what checkOverlap needs. Released cohorts are identical or disjoint, so with
 // one copy of each, all deleted queries together name a workstation at most once.
 func newDeletedStudy(view *membership.Membership) (membership.Study, error) {
 	if !view.IsEnded || len(view.PinnedModels)+len(view.ListEvaluatedModels(view.GetID())) > 0 {

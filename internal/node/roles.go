@@ -251,7 +251,9 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	age := now.Sub(manager.openedAt)
 	start := state.GetCheckInStart()
 	isDue := age >= start.Latest && !now.Before(timer.TaskDueAt)
-	isEndNeeded := state.Governance.IsChangeWaiting() || !isDue && len(manager.demand.listAwaitedStudies(true)) > 0
+	isJoinOver := !state.JoinDeadline.IsZero() && !now.Before(state.JoinDeadline)
+	isEndNeeded := state.Governance.IsChangeWaiting() || isJoinOver ||
+		!isDue && len(manager.demand.listAwaitedStudies(true)) > 0
 	if len(state.CheckIns) == 0 {
 		manager.updateIdleRound(isEndNeeded)
 		return start.HasLatest && isDue

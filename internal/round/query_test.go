@@ -2,7 +2,6 @@ package round_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -166,7 +164,7 @@ func TestLeadCreatesOnlyQueriesWithinItsTerms(t *testing.T) {
 	}
 }
 
-func TestLeadCannotCreateOverlappingQueriesInOneRound(t *testing.T) {
+func TestNobodyJoinsBothOverlappingQueriesOfOneRound(t *testing.T) {
 	ledger := newStudyLedger(t, 7, 0, 1)
 	ledger.startStudy(newStudyChange("lung", []int{0, 1, 2, 3}, newExactSettings()))
 	for _, query := range []governance.Change{
@@ -176,8 +174,8 @@ func TestLeadCannotCreateOverlappingQueriesInOneRound(t *testing.T) {
 		ledger.requireOutcome(0, governance.Action{Lead: &query}, "")
 	}
 	ledger.endForChange()
-	requireText(t, "the reason", findLast[auditlog.LeadChange](ledger, "lead_change").Reason, "could expose a hospital")
-	requireEqual(t, "the number of studies", len(ledger.Membership.Studies), 2)
+	ledger.joinStudy(2, 1)
+	ledger.requireOutcome(1, ledger.signConsent(1, ledger.newConsent(1, 3)), "could expose a hospital")
 	requireEqual(t, "the query's configuration", ledger.getStudy(2).Membership.Configuration["epochs"], "1")
 }
 
@@ -288,24 +286,50 @@ func TestSilentParticipantStopsNoQueryWithNoise(t *testing.T) {
 	ledger := newStudyLedger(t, 7, 0, 1)
 	ledger.applyChange(newQueryChange("ages", []int{0, 1, 2, 3}, true))
 	ledger.joinStudy(1, 0, 1, 2)
-	ledger.advanceTime(30 * 24 * time.Hour)
+	ledger.advanceTime(7*24*time.Hour - time.Millisecond)
 	ledger.endForChange()
-	knownissue.ExpectFailure(t, "a query waits for a silent participant", func() error {
-		if ledger.getStudy(1).Task.Number == 0 {
-			return errors.New("the query has no task after 30 days")
-		}
-		return nil
-	})
+	requireEqual(t, "the task before the timeout", ledger.getStudy(1).Task.Number, 0)
+	ledger.advanceTime(time.Millisecond)
+	ledger.endForChange()
+	ledger.publishRound(1)
 }
 
 func TestUnjoinedQueryOfALeadBlocksNoOtherCohort(t *testing.T) {
 	ledger := newLungLedger(t, newExactSettings())
+	ledger.applyLeadChange(governance.Change{Kind: governance.PauseTraining, Study: 1})
 	ledger.applyLeadChange(newLeadQuery("unjoined", false))
-	outcome := ledger.submit(1, newProposal(newQueryChange("ages", []int{1, 2, 3}, false)))
-	knownissue.ExpectFailure(t, "a lead's exact query binds hospitals that have not joined it", func() error {
-		if outcome.Refusal != "" {
-			return errors.New(outcome.Refusal)
-		}
-		return nil
-	})
+	ledger.joinStudy(2, 0)
+	ledger.leaveStudy(2, 1)
+	ledger.publishRound(ledger.startStudy(newQueryChange("ages", []int{1, 2, 3}, false)))
+	ledger.requireOutcome(1, ledger.signConsent(1, ledger.newConsent(1, 2)), "could expose a hospital")
+}
+
+// The second query exists before anybody joins the first, so only the consents keep their answers apart.
+func TestHospitalJoinsOnlyOneOfTwoOverlappingQueries(t *testing.T) {
+	const overlap = "could expose a hospital"
+	leave := func(ledger *studyLedger) { ledger.leaveStudy(1, 0) }
+	for name, test := range map[string]struct {
+		continueFirst func(*studyLedger)
+		expected      string
+	}{
+		"joined":                   {func(*studyLedger) {}, overlap},
+		"released":                 {func(ledger *studyLedger) { ledger.publishRound(1) }, overlap},
+		"left after the roster":    {func(ledger *studyLedger) { ledger.sealFullRoster(); leave(ledger) }, overlap},
+		"left after the release":   {func(ledger *studyLedger) { ledger.publishRound(1); leave(ledger) }, overlap},
+		"left in an earlier round": {func(ledger *studyLedger) { leave(ledger); ledger.endForChange() }, ""},
+		"ended without a release": {func(ledger *studyLedger) {
+			ledger.applyChange(governance.Change{Kind: governance.EndStudy, Study: 1})
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledger := newStudyLedger(t, 7, 0, 1)
+			ledger.applyChange(newQueryChange("first", []int{0, 1, 2, 3}, false))
+			ledger.applyChange(newQueryChange("second", []int{0, 1, 2}, false))
+			ledger.joinStudy(1, 0, 1, 2, 3)
+			ledger.requireOutcome(0, ledger.signConsent(0, ledger.newConsent(0, 2)), overlap)
+			ledger.endForChange()
+			test.continueFirst(ledger)
+			ledger.requireOutcome(0, ledger.signConsent(0, ledger.newConsent(0, 2)), test.expected)
+		})
+	}
 }

@@ -40,6 +40,8 @@ type Context struct {
 	MaxArtifactBytes int
 	// Models is the result of Snapshot.ListStudyModels for Study.
 	Models []protocol.RetainedModel
+	// JoinDeadline is the time from which the end of the round ends a query's wait for its participants, or zero.
+	JoinDeadline time.Time
 }
 
 // State is one round in progress. Only ExecuteBlock changes it.
@@ -147,6 +149,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 			OpeningBytes:     wire.Encode(opening),
 			MaxArtifactBytes: max(getMaxArtifactBytes(members), snapshot.getMaxRetainedBytes()),
 			Models:           snapshot.ListStudyModels(snapshot.OpenStudy),
+			JoinDeadline:     snapshot.findJoinDeadline(),
 		},
 		Height:           snapshot.Height,
 		Frontier:         snapshot.Frontier.Clone(),

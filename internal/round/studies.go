@@ -33,7 +33,7 @@ func (state *State) carryStudies(next *Snapshot, transition *governance.Transiti
 			})
 		case study == nil:
 		case isEdited, id == state.Study.GetID(), state.isAwaited(id),
-			mayTasksChange && !study.IsEnded, state.hasInvestigationFailed(id):
+			mayTasksChange && !study.IsEnded, state.hasInvestigationFailed(id), state.hasJoinTimedOut(id):
 			state.carryStudy(next, id, transition.Replacements[id])
 		}
 	}
@@ -65,6 +65,7 @@ func (state *State) carryStudy(next *Snapshot, id membership.StudyID, replacemen
 			ModelDigest: view.Model, IsEnded: study.IsEnded,
 		})
 	}
+	state.updateJoinDue(view, !isKnown)
 	if next.isScheduled() || view.Task.Digest != (wire.Digest{}) {
 		state.scheduleStudy(view, next.IsHalted)
 	}

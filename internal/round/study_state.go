@@ -39,6 +39,8 @@ type StudyState struct {
 	// Schedule and Task are zero while the ledger has neither a second study nor a training time.
 	Schedule Schedule `cbor:",omitzero"`
 	Task     Task     `cbor:",omitzero"`
+	// JoinDue is zero unless the study is a query with noise that still waits for each participant's answer.
+	JoinDue DueTime `cbor:",omitzero"`
 }
 
 // StudyView is one study between two rounds. The caller must not modify it.

@@ -59,9 +59,8 @@ func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) (isChang
 	ledger := state.Domain.Ledger
 	task := view.Task
 	members := view.Membership
-	// A query has one release, so it waits for each participant's answer.
 	canTrain := membership.NewDirectory(members).HasEnoughWorkstations() &&
-		(members.GetQuery() == nil || len(members.ListUndecidedParticipants()) == 0)
+		(view.JoinDue == DueTime{} || len(members.ListUndecidedParticipants()) == 0)
 	if !canTrain {
 		view.Task = Task{}
 	} else if isUsedUp || task.Number == 0 || view.computeContentDigest(ledger) != task.ContentDigest {

@@ -139,17 +139,27 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestQueryHasOneRelease"},
 }, {
 	name: "terms: exact queries overlap", file: "governance/query.go",
-	original:    "if hasWorkstation[name] {",
-	replacement: "if false {",
+	original:    "if index >= 0 && !slices.Equal(other.ListCohort(), cohort) {",
+	replacement: "if index >= len(hospitals) && !slices.Equal(other.ListCohort(), cohort) {",
 	detectors: []string{
 		"round.TestCohortsOfExactQueriesAreIdenticalOrDisjoint",
 		"testing/privacy.TestLeadSubtractsTwoQueries",
 	},
 }, {
 	name: "terms: an ended query frees its cohort", file: "governance/query.go",
-	original:    "other.HasReleased || ",
-	replacement: "",
+	original:    "if query.HasReleased {",
+	replacement: "if false {",
 	detectors:   []string{"round.TestCohortsOfExactQueriesAreIdenticalOrDisjoint"},
+}, {
+	name: "terms: a hospital joins overlapping queries", file: "governance/consent.go",
+	original:    "executor.checkOverlap(view, hospital.Name), ",
+	replacement: "",
+	detectors:   []string{"round.TestHospitalJoinsOnlyOneOfTwoOverlappingQueries"},
+}, {
+	name: "terms: leaving during a release frees the hospital", file: "governance/query.go",
+	original:    " || hasJoined(cmp.Or(executor.current.GetStudy(query.GetID()), query))",
+	replacement: "",
+	detectors:   []string{"round.TestHospitalJoinsOnlyOneOfTwoOverlappingQueries"},
 }, {
 	name: "terms: a deleted query frees its cohort", file: "governance/study_change.go",
 	original:    ", HasReleased: view.HasReleased",

@@ -252,6 +252,7 @@ func (process *process) checkRecovery(key statementKey, shares []byte) {
 			process.requireSyncedBlock("its shares")
 		}
 		world.history.checkAbortRule(round)
+		world.history.checkQueryRelease(round.study)
 		round.hasReleasedShares = true
 		dropoutCount := round.roster.WorkstationCount - len(round.credits)
 		released = make([]byte, (len(round.credits)+dropoutCount*round.opening.MaskLayerCount)*escrow.ScalarLength)

@@ -125,6 +125,9 @@ func (history *history) recordConsent(entry *auditlog.Consent) {
 		!consent.HasLeft && consent.Terms != study.termsDigest {
 		world.fail("the log has the consent %+v, expected one of a participant to the terms %+v", entry, study.terms)
 	}
+	if !consent.HasLeft && !study.isEnded && history.isBoundElsewhere(study.terms.Plan, entry.Hospital) {
+		world.fail("%s joins %s, expected no overlap with an exact query that binds it", entry.Hospital, study.Name)
+	}
 	study.consents[entry.Hospital] = consent
 	round := history.getCurrentRound()
 	isOpen := round.study == study && round.roster == nil && round.result == nil
@@ -174,7 +177,8 @@ func (history *history) startStudy(study *studyHistory, entry *auditlog.Study) {
 	world, terms := history.world, entry.Terms
 	study.id = membership.StudyID(len(history.studies))
 	study.model = wire.HashBytes(study.initialModel)
-	if entry.Study != study.id || entry.ModelDigest != study.model || history.isOverlappingQuery(terms.Plan) {
+	if entry.Study != study.id || entry.ModelDigest != study.model ||
+		history.isBoundElsewhere(terms.Plan, terms.Participants...) {
 		world.fail("the study is %+v with %+v, expected ID %d, model %v and no overlap with an exact query",
 			entry, terms, study.id, study.model)
 	}
@@ -201,17 +205,43 @@ func (history *history) startStudy(study *studyHistory, entry *auditlog.Study) {
 	world.count("studies: created")
 }
 
-// isOverlappingQuery reports whether plan is an exact query whose answer could be subtracted from that of another.
-func (history *history) isOverlappingQuery(plan membership.Plan) bool {
-	if plan.Query == nil || len(plan.Query.Workstations) == 0 {
-		return false
+// listOverlappingQueries returns the exact queries whose answers could be subtracted from that of plan.
+func (history *history) listOverlappingQueries(plan membership.Plan) []*studyHistory {
+	if plan.Query == nil {
+		return nil
 	}
 	cohort := slices.Sorted(slices.Values(plan.Query.Workstations))
-	return slices.ContainsFunc(history.studies, func(other *studyHistory) bool {
+	return slices.DeleteFunc(slices.Clone(history.studies), func(other *studyHistory) bool {
 		isShared := func(name string) bool { return slices.Contains(cohort, name) }
-		return other.IsQuery && (!other.isEnded || other.countReleases() > 0) &&
-			!slices.Equal(other.listCohort(), cohort) && slices.ContainsFunc(other.listCohort(), isShared)
+		return !other.IsQuery || other.isEnded && other.countReleases() == 0 ||
+			slices.Equal(other.listCohort(), cohort) || !slices.ContainsFunc(other.listCohort(), isShared)
 	})
+}
+
+func (history *history) isOverlappingQuery(plan membership.Plan) bool {
+	return len(history.listOverlappingQueries(plan)) > 0
+}
+
+// isBoundElsewhere reports whether a query that overlaps plan has released, or has the consent of one of hospitals.
+func (history *history) isBoundElsewhere(plan membership.Plan, hospitals ...string) bool {
+	return slices.ContainsFunc(history.listOverlappingQueries(plan), func(other *studyHistory) bool {
+		return slices.ContainsFunc(hospitals, func(name string) bool {
+			consent, isFound := other.consents[name]
+			return isFound && (!consent.HasLeft || other.countReleases() > 0)
+		})
+	})
+}
+
+// checkQueryRelease precedes each release of shares of study.
+func (history *history) checkQueryRelease(study *studyHistory) {
+	if !study.IsQuery {
+		return
+	}
+	for _, other := range history.listOverlappingQueries(study.terms.Plan) {
+		if other.countReleases() > 0 {
+			history.world.fail("the exact queries %s and %s overlap, and both have a release", other.Name, study.Name)
+		}
+	}
 }
 
 func (history *history) addArtifact(study *studyHistory, content []byte) {

@@ -79,6 +79,11 @@ func (operator *studyOperator) selectConsent(study *studyHistory) *membership.Co
 		operator.leaveCount++
 		operator.absentUntil = operator.Elapsed + drawDuration(random, time.Second, maxAbsenceTime)
 		return &membership.Consent{HasLeft: true}
+	case operator.history.isBoundElsewhere(study.terms.Plan, machine.name):
+		if random.IntN(8) > 0 {
+			return nil
+		}
+		operator.count("studies: attempts to join overlapping queries")
 	}
 	var names []string
 	for _, workstation := range study.workstations {
