@@ -35,4 +35,4 @@ The rest of a frame holds about 300,000 further models. A study adds one each mo
 
 Two limits across studies keep the total within a frame. That on consents is for each hospital, so none can use up another's.
 
-A round that protocol 3 or 4 opened states no size, so its snapshot is not sent above 64 MiB. The first round of protocol 5 replaces it.
+A round that protocol 3 or 4 opened states no size, so a validator that is still in such a round keeps the limit of those protocols.

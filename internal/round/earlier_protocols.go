@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/escrow"
 )
 
 // legacyMaxBatchBudget is layerproof.MaxBatchBudget in protocols 3 and 4.
@@ -27,6 +28,16 @@ func (snapshot *Snapshot) getMaxUnloggedBytes() int {
 		return math.MaxInt
 	}
 	return MaxUnloggedSnapshotBytes
+}
+
+// GetMaxEarlierSnapshotBytes returns the size that earlier protocols accepted without a log entry, or 0 in protocol 5.
+// An investigation has two polynomials and a few digests for each workstation.
+func (context *Context) GetMaxEarlierSnapshotBytes() int {
+	if !context.Snapshot.IsBeforeProtocol5() {
+		return 0
+	}
+	memberBytes := 2*escrow.PointLength*context.Scheme.Threshold + 512
+	return MaxUnloggedSnapshotBytes + memberBytes*len(context.Membership.Workstations)
 }
 
 // earlierRound executes a round that protocol 3 or 4 opened, up to the first block with a payload of a later version.

@@ -64,3 +64,16 @@ func TestRetainedRoundsHaveALimitAcrossStudies(t *testing.T) {
 		Kind: governance.SetSettings, Study: 16, Settings: values{"retained_rounds": "3"},
 	}), "retained_rounds of all studies")
 }
+
+func TestOnlyProtocol5LogsTheSizeOfALargeSnapshot(t *testing.T) {
+	snapshot := *newStudyLedger(t, 4, 0, 1).Snapshot
+	snapshot.Anchor = make([]byte, round.MaxUnloggedSnapshotBytes-1<<10)
+	for _, version := range []int{4, 5} {
+		snapshot.Version = version
+		state, entry := round.Open(&snapshot)
+		isLogged := strings.Contains(string(entry), fmt.Sprint(`"snapshot_size_bytes":`, len(state.SnapshotBytes)))
+		requireEqual(t, fmt.Sprint("isLogged in protocol ", version), isLogged, version == 5)
+		requireEqual(t, "the acceptance without an entry",
+			state.GetMaxEarlierSnapshotBytes() >= len(state.SnapshotBytes), version == 4)
+	}
+}

@@ -66,7 +66,7 @@ type Service struct {
 	height           uint64
 	heightAt         time.Time
 	isSnapshotNeeded bool
-	// certifiedSnapshotBytes is SnapshotRequest.CertifiedSizeBytes.
+	// certifiedSnapshotBytes is the largest size that the round_open entry of an answer has stated, or 0.
 	certifiedSnapshotBytes int
 	// backfillHead is the head that the outstanding request for entries names.
 	backfillHead auditlog.Head

@@ -20,9 +20,9 @@ const stallTimeout = 3 * time.Second
 type SnapshotRequest struct {
 	Round   uint64
 	History HistoryRequest
-	// CertifiedSizeBytes is the largest snapshot size that the sender has seen in a round_open entry, or 0. A snapshot
-	// above both that and round.MaxUnloggedSnapshotBytes is answered without its body.
-	CertifiedSizeBytes int `cbor:",omitempty"`
+	// MaxSizeBytes is 0, or raises the limit round.MaxUnloggedSnapshotBytes. A larger snapshot is answered without its
+	// body, so that the sender learns the certified size.
+	MaxSizeBytes int `cbor:",omitempty"`
 }
 
 // SnapshotHeader is the header of wire.KindSnapshot, whose body is the encoded snapshot.
@@ -35,11 +35,16 @@ type SnapshotHeader struct {
 
 // GetMaxSnapshotBytes bounds the snapshots that the service sends and asks for.
 func (service *Service) GetMaxSnapshotBytes() int {
-	sizeBytes := max(round.MaxUnloggedSnapshotBytes, service.certifiedSnapshotBytes)
+	sizeBytes := max(round.MaxUnloggedSnapshotBytes, service.getRaisedLimit())
 	if stored := service.GetStored(); stored != nil {
 		return max(sizeBytes, len(stored.SnapshotBytes))
 	}
 	return sizeBytes
+}
+
+// getRaisedLimit returns SnapshotRequest.MaxSizeBytes.
+func (service *Service) getRaisedLimit() int {
+	return max(service.certifiedSnapshotBytes, service.GetState().GetMaxEarlierSnapshotBytes())
 }
 
 func (service *Service) listSnapshotItems() []transfer.Item {
@@ -57,7 +62,7 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 	}
 	request := SnapshotRequest{
 		Round: minRound - 1, History: service.getLocalHistory().makeRequest(),
-		CertifiedSizeBytes: service.certifiedSnapshotBytes,
+		MaxSizeBytes: service.getRaisedLimit(),
 	}
 	message := wire.NewMessage(wire.KindSnapshotRequest, request)
 	sizeBytes := max(len(state.SnapshotBytes), service.certifiedSnapshotBytes)
@@ -90,7 +95,7 @@ func (service *Service) serveSnapshot(from identity.PublicKey, message wire.Mess
 		history := local.answerRequest(request.History)
 		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
 		answer := wire.NewMessage(wire.KindSnapshot, header)
-		if len(context.SnapshotBytes) > max(round.MaxUnloggedSnapshotBytes, request.CertifiedSizeBytes) {
+		if len(context.SnapshotBytes) > max(round.MaxUnloggedSnapshotBytes, request.MaxSizeBytes) {
 			return &answer
 		}
 		return new(answer.WithBody(context.SnapshotBytes))
