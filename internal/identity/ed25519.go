@@ -15,6 +15,7 @@ const cachedKeyCount = 4096
 var (
 	cachingVerifier = cache.NewVerifier(cache.NewLRUCache(cachedKeyCount))
 	zip215Options   = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+	strictOptions   = &voi.Options{Verify: voi.VerifyOptionsStdLib}
 )
 
 // SignText signs text, which must name its purpose. Only formats that others define need it; the rest use Sign.
@@ -25,10 +26,10 @@ func (key PublicKey) VerifyText(text []byte, signature Signature) bool {
 	return cachingVerifier.VerifyWithOptions(key[:], text, signature[:], zip215Options)
 }
 
-// VerifyTextStrict is VerifyText for a signature that must also pass crypto/ed25519. ZIP-215 accepts every
-// signature that crypto/ed25519 accepts, so one check decides both.
+// VerifyTextStrict is VerifyText for a signature that must also pass the rules of crypto/ed25519. ZIP-215 accepts
+// every signature that those accept, so one check decides both.
 func (key PublicKey) VerifyTextStrict(text []byte, signature Signature) bool {
-	return ed25519.Verify(key[:], text, signature[:])
+	return cachingVerifier.VerifyWithOptions(key[:], text, signature[:], strictOptions)
 }
 
 // VerifyBatch reports whether VerifyText holds for all of count signatures, at about half the cost. count is positive.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/ed25519"
 	"crypto/sha512"
 	"fmt"
 	"math/big"
@@ -114,6 +115,37 @@ func TestVerdictsEqualThoseOfAnIndependentLibrary(t *testing.T) {
 			len(validClaims), len(claims), minCount)
 	}
 	t.Logf("%d of %d claims are valid", len(validClaims), len(claims))
+}
+
+func TestStrictVerdictsEqualThoseOfTheStandardLibrary(t *testing.T) {
+	validCount, torsionCount := 0, 0
+	for _, claim := range listEdgeClaims(t) {
+		expected := ed25519.Verify(claim.Key[:], claim.Digest[:], claim.Signature[:])
+		// The first call caches the decompressed key, and the second uses it.
+		for range 2 {
+			if actual := claim.Key.VerifyTextStrict(claim.Digest[:], claim.Signature); actual != expected {
+				t.Fatalf("VerifyTextStrict is %t for claim %x, expected %t", actual, claim, expected)
+			}
+		}
+		if expected {
+			validCount++
+		} else if verifyWithReference(claim) {
+			torsionCount++
+		}
+	}
+	if validCount == 0 || torsionCount == 0 {
+		t.Errorf("%d claims are valid and %d only under ZIP-215, expected some of each", validCount, torsionCount)
+	}
+}
+
+func BenchmarkVerifyTextStrict(b *testing.B) {
+	key, text := NewKeyFromSeed([32]byte{1}), []byte("text")
+	publicKey, signature := key.GetPublicKey(), key.SignText(text)
+	for b.Loop() {
+		if !publicKey.VerifyTextStrict(text, signature) {
+			b.Fatal("the signature does not verify")
+		}
+	}
 }
 
 func BenchmarkVerifyBatch(b *testing.B) {
