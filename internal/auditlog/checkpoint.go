@@ -41,12 +41,16 @@ func requireValue[T any](value T, err error) T {
 // FormatCheckpoint returns the signed note of head. The attestations must be valid and by distinct validators of
 // committee. It keeps the quorum with the lowest indexes, because every client verifies every signature.
 func (head Head) FormatCheckpoint(committee *identity.Committee, attestations []identity.Attestation) string {
+	return newSigningCommittee(committee).formatCheckpoint(head, attestations)
+}
+
+func (committee signingCommittee) formatCheckpoint(head Head, attestations []identity.Attestation) string {
 	sorted := slices.SortedStableFunc(slices.Values(attestations), func(left, right identity.Attestation) int {
 		return cmp.Compare(left.Signer, right.Signer)
 	})
 	signed := &note.Note{Text: head.formatText()}
 	for _, attestation := range sorted[:min(len(sorted), committee.GetQuorum())] {
-		verifier := newNoteVerifier(committee.Keys[attestation.Signer])
+		verifier := committee.noteVerifiers[attestation.Signer]
 		data := append(binary.BigEndian.AppendUint32(nil, verifier.KeyHash()), attestation.Signature[:]...)
 		signed.Sigs = append(signed.Sigs, note.Signature{
 			Name: verifier.Name(), Hash: verifier.KeyHash(), Base64: base64.StdEncoding.EncodeToString(data),
@@ -88,11 +92,15 @@ func (committee signingCommittee) openCheckpoint(checkpoint string) (Head, error
 // OpenCheckpointStrict verifies a checkpoint that will be served to others. The text must be as
 // FormatCheckpoint writes it, and every signature must pass Head.VerifySignature.
 func OpenCheckpointStrict(committee *identity.Committee, checkpoint string) (Head, error) {
-	head, attestations, err := newSigningCommittee(committee).parseCheckpoint(checkpoint)
+	return newSigningCommittee(committee).openCheckpointStrict(checkpoint)
+}
+
+func (committee signingCommittee) openCheckpointStrict(checkpoint string) (Head, error) {
+	head, attestations, err := committee.parseCheckpoint(checkpoint)
 	if err != nil {
 		return Head{}, err
 	}
-	if checkpoint != head.FormatCheckpoint(committee, attestations) {
+	if checkpoint != committee.formatCheckpoint(head, attestations) {
 		return Head{}, fmt.Errorf("%w: the signature lines are not exactly a quorum in validator order",
 			ErrInvalidCheckpoint)
 	}

@@ -35,7 +35,7 @@ func OpenNote(signedNote string, verifiers ...note.Verifier) (*note.Note, error)
 		if err != nil {
 			return nil, fmt.Errorf("signature of %.120q: %w", fields[1], err)
 		}
-		key := fmt.Sprintf("%s+%x", fields[1], signature[:keyIDLength])
+		key := fields[1] + string(signature[:keyIDLength])
 		if hasSigned[key] {
 			return nil, fmt.Errorf("key %.120q has several signature lines, expected 1", key)
 		}

@@ -44,7 +44,7 @@ func (verifier *Verifier) ExtendStrict(proofs []Proof) (*Verifier, error) {
 // requireStrictSignatures takes a verified checkpoint in canonical form.
 func (verifier *Verifier) requireStrictSignatures(checkpoint string) error {
 	head, _ := ParseHead(checkpoint) // OpenCheckpointStrict reports a malformed head.
-	if _, err := OpenCheckpointStrict(verifier.Rewind(head.Epoch).GetCommittee(), checkpoint); err != nil {
+	if _, err := verifier.committees[verifier.countChanges(head.Epoch)].openCheckpointStrict(checkpoint); err != nil {
 		return fmt.Errorf("%w, except under ZIP-215", err)
 	}
 	return nil

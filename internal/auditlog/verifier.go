@@ -92,7 +92,7 @@ func (verifier *Verifier) CanonicalizeCheckpoint(checkpoint string) (string, err
 	if err != nil {
 		return "", err
 	}
-	return head.FormatCheckpoint(committee.Committee, attestations), nil
+	return committee.formatCheckpoint(head, attestations), nil
 }
 
 // VerifyEntry verifies proof and returns its entry, which must be of entryType.
