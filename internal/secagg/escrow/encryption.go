@@ -73,7 +73,7 @@ func (context encryptionContext) encryptShares(recipients []PublicShareKey, plai
 			continue
 		}
 		ciphertext := make([]byte, PointLength+len(plaintext)+authenticationTagLength)
-		if sharedPoint, isValid := recipient.getPoint().ComputeSharedPoint(ephemeral); isValid {
+		if sharedPoint, isValid := recipient.getPoint().computeSharedPointCached(ephemeral); isValid {
 			sealer := deriveCipher(info, ephemeralKey, recipient, sharedPoint)
 			ciphertext = sealer.Seal(append(ciphertext[:0], ephemeralKey[:]...), zeroNonce, plaintext, nil)
 		}

@@ -45,3 +45,24 @@ func FuzzMultiplicationsAgreeBetweenLibraries(f *testing.F) {
 		}
 	})
 }
+
+// The points outnumber the tables, so the second pass finds some tables deleted.
+func TestCachedSharedPointEqualsTheUncachedOne(t *testing.T) {
+	points := []Point{offCurvePoint, {}, {1}}
+	for index := range maxTableCount + 1 {
+		points = append(points, DeriveShareKey([32]byte{byte(index), byte(index >> 8)}).GetPublicKey().getPoint())
+	}
+	for pass := range 2 {
+		key := &DeriveShareKey([32]byte{31: byte(pass + 1)}).scalar
+		for _, point := range points {
+			expected, isExpectedValid := point.ComputeSharedPoint(key)
+			actual, isValid := point.computeSharedPointCached(key)
+			if actual != expected || isValid != isExpectedValid {
+				t.Fatalf("point=%x gives %x, %t, expected %x, %t", point, actual, isValid, expected, isExpectedValid)
+			}
+		}
+	}
+	if len(tables) > maxTableCount {
+		t.Errorf("len(tables)=%d, expected at most %d", len(tables), maxTableCount)
+	}
+}
