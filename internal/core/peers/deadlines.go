@@ -44,12 +44,15 @@ func (table *Table) CountExpired(committee *identity.Committee, round uint64, ph
 
 func (table *Table) listDeadlines(
 	committee *identity.Committee, round uint64, phase protocol.Phase, isSelected func(Status) bool,
-) (deadlines []time.Time) {
+) []time.Time {
+	now := table.host.Now()
+	deadlines := make([]time.Time, 0, len(committee.Keys))
 	for _, key := range committee.Keys {
 		peer := table.records[key]
 		isInPhase := peer.status.Round == round && peer.status.Phase == phase
 		// The timer or grace period of a disconnected peer may have paused since its heartbeat.
-		if isInPhase && isSelected(peer.status) && !table.isOverdue(key) {
+		isOverdue := key != table.self && now.Sub(peer.receivedAt) >= table.ScaleTimeout(OverdueTimeout)
+		if isInPhase && isSelected(peer.status) && !isOverdue {
 			deadlines = append(deadlines, peer.receivedAt.Add(peer.status.Remaining))
 		}
 	}

@@ -21,14 +21,20 @@ type Echo struct {
 
 // IsReachable reports whether peer is this process, or whether messages have recently passed in both directions.
 func (table *Table) IsReachable(peer identity.PublicKey) bool {
-	return peer == table.self || table.records[peer].status.Echo.IsHeard && table.IsConnected(peer)
+	return table.isReachableAt(peer, table.host.Now())
+}
+
+func (table *Table) isReachableAt(peer identity.PublicKey, now time.Time) bool {
+	last := table.records[peer]
+	return peer == table.self || last.status.Echo.IsHeard && now.Sub(last.receivedAt) < table.GetContactTimeout()
 }
 
 // IsHeardByQuorum reports whether a quorum of committee is reachable.
 func (table *Table) IsHeardByQuorum(committee *identity.Committee) bool {
+	now := table.host.Now()
 	count := 0
 	for _, key := range committee.Keys {
-		if table.IsReachable(key) {
+		if table.isReachableAt(key, now) {
 			count++
 		}
 	}

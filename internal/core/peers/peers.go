@@ -193,11 +193,6 @@ func (table *Table) ScaleTimeout(timeout time.Duration) time.Duration {
 	return table.timeoutFactor.Scale(timeout)
 }
 
-func (table *Table) isOverdue(peer identity.PublicKey) bool {
-	silence := table.host.Now().Sub(table.records[peer].receivedAt)
-	return peer != table.self && silence >= table.timeoutFactor.Scale(OverdueTimeout)
-}
-
 // IsConfirmed reports whether the last heartbeats of f+1 validators, and so that of an honest one, satisfy isClaimed.
 func (table *Table) IsConfirmed(committee *identity.Committee, isClaimed func(Status) bool) bool {
 	count := 0
