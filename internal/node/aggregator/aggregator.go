@@ -20,7 +20,6 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/dispersal"
-	"tavora.example/fedledger/internal/secagg/prg"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -89,7 +88,7 @@ type Aggregator struct {
 	// seed is protocol.Result.Seed. It is set together with masks.
 	seed wire.Digest
 	// masks is nil until the secrets are recovered, and expansion while none is in progress.
-	masks         *prg.MaskSet
+	masks         maskExpander
 	expansion     *expansion
 	stripeFetcher *transfer.Fetcher
 	// isFalseSource marks the validators that have sent another stripe than they announced.

@@ -2,9 +2,11 @@ package aggregator
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/secagg/dispersal"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/secagg/prg"
 )
@@ -12,6 +14,27 @@ import (
 // minGroupColumnCount is the width up to which adjacent stripes of the quota are expanded together. A row starts at any
 // offset, so each expansion wastes about prg.OffsetAlignment columns.
 const minGroupColumnCount = 32 * prg.OffsetAlignment
+
+// maxWholeShardLength is the width up to which expanding the whole vector costs less than that waste does for the quota
+// and one further stripe.
+const maxWholeShardLength = 3 * prg.OffsetAlignment
+
+// maskExpander returns elements [start, end) of the sum of the masks. They are undefined once isCanceled is set.
+type maskExpander func(start, end int, isCanceled *atomic.Bool) []uint32
+
+func newMaskExpander(masks *prg.MaskSet, layout dispersal.Layout) maskExpander {
+	expandRange := func(start, end int, isCanceled *atomic.Bool) []uint32 {
+		offset := start / prg.OffsetAlignment * prg.OffsetAlignment
+		values := field.NewAccumulator(end - offset)
+		masks.AddToParallel(values, offset, isCanceled)
+		return values[start-offset:]
+	}
+	if layout.GetShardLength() > maxWholeShardLength {
+		return expandRange
+	}
+	getWhole := sync.OnceValue(func() []uint32 { return expandRange(0, layout.ParameterCount, new(atomic.Bool)) })
+	return func(start, end int, _ *atomic.Bool) []uint32 { return slices.Clone(getWhole()[start:end]) }
+}
 
 // expansion computes the masks of adjacent stripes.
 type expansion struct {
@@ -69,7 +92,7 @@ func (aggregator *Aggregator) selectOwnStripes(own []*stripe) (group []*stripe) 
 }
 
 func (aggregator *Aggregator) expandStripes(group []*stripe) {
-	masks, started := aggregator.masks, &expansion{stripes: group}
+	expandMasks, started := aggregator.masks, &expansion{stripes: group}
 	aggregator.expansion = started
 	aggregator.runWork(func() func() {
 		stripeMasks := make([][][]uint32, len(group))
@@ -77,9 +100,8 @@ func (aggregator *Aggregator) expandStripes(group []*stripe) {
 			stripeMasks[index] = make([][]uint32, len(part.segments))
 		}
 		parallel.ForEach(len(group[0].segments), func(row int) {
-			offset := group[0].segments[row].start / prg.OffsetAlignment * prg.OffsetAlignment
-			values := field.NewAccumulator(group[len(group)-1].segments[row].end - offset)
-			masks.AddToParallel(values, offset, &started.isCanceled)
+			offset := group[0].segments[row].start
+			values := expandMasks(offset, group[len(group)-1].segments[row].end, &started.isCanceled)
 			for index, part := range group {
 				stripeMasks[index][row] = values[part.segments[row].start-offset : part.segments[row].end-offset]
 			}

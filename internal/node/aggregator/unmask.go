@@ -92,7 +92,7 @@ func (aggregator *Aggregator) deriveMasks(secrets []escrow.Scalar) {
 		}
 		masks, seed := prg.NewMaskSet(terms), closure.ComputeSeed(secrets)
 		return func() {
-			aggregator.masks = masks
+			aggregator.masks = newMaskExpander(masks, aggregator.State.Layout)
 			aggregator.seed = seed
 		}
 	})
