@@ -28,6 +28,14 @@ import (
 // finalOutcomeTimeout ends the calls of workstations that stay cut off from a quorum, and so never learn an outcome.
 const finalOutcomeTimeout = 30 * time.Second
 
+const (
+	// roundAllocationBytes is about what one workstation allocates in a round besides its update. Without a reserve for
+	// it, the runner collects often and scans the connections of all workstations each time, which no real one does.
+	roundAllocationBytes = 2 << 20
+	// maxAllocationReserveBytes bounds that reserve for all workstations of a scenario.
+	maxAllocationReserveBytes = 5 << 30
+)
+
 // Options describes the workstations of this machine.
 type Options struct {
 	Scenario     *scenario.Scenario
@@ -94,12 +102,15 @@ func New(options Options) (*Fleet, error) {
 	return fleet, nil
 }
 
-// computeReserveBytes returns the size of the updates that can be in memory at once. A real workstation has its own
-// machine, on which that memory is resident from training.
+// computeReserveBytes returns the size of the updates that can be in memory at once, or that of a round's other
+// allocations. A real workstation has its own machine, on which that memory is resident from training.
 func (fleet *Fleet) computeReserveBytes(bufferLength int) int64 {
 	// The admission lets a whole hospital in, even one that exceeds its capacity.
 	heldCount := max(fleet.admission.capacity, slices.Max(fleet.Scenario.Hospitals))
-	return int64(min(heldCount*9/8, len(fleet.Workstations)+2)) * int64(bufferLength) * field.ElementSize
+	updateBytes := int64(bufferLength) * field.ElementSize
+	totalCount := int64(len(fleet.Scenario.ListWorkstations()))
+	workstationBytes := max(updateBytes, min(roundAllocationBytes, maxAllocationReserveBytes/totalCount))
+	return min(int64(heldCount*9/8)*updateBytes, int64(len(fleet.Workstations)+2)*workstationBytes)
 }
 
 // Close ends all connections.

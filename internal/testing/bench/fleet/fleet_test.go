@@ -7,10 +7,10 @@ import (
 	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
 
-func TestReserveHoldsOnlyTheUpdatesInFlight(t *testing.T) {
+func TestReserveIsBoundedWithManyWorkstations(t *testing.T) {
 	input := &scenario.Scenario{Hospitals: slices.Repeat([]int{400}, 60)}
 	for parameterCount, expected := range map[int]int64{
-		1000:      24_002 * 4000,
+		1000:      24_002 * (maxAllocationReserveBytes / 24_000),
 		5_000_000: 1350 * 20_000_000,
 	} {
 		fleet := &Fleet{
