@@ -507,7 +507,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A standby splits the repeated uploads after a silent failure](bug-standby-splits-uploads-after-a-silent-failure.md) | The open case, fixed by [drained-gateways.md](drained-gateways.md) |
 | [SIGTERM did not stop some trainers](bug-stop-signal-ignored.md) | |
 | [The survivor of a loss stayed in a higher term](bug-survivor-stays-in-a-higher-term.md) | |
-| [Validators that missed a lost close released a workstation's other secret (partly fixed)](bug-survivors-release-the-other-secret.md) | |
+| [Validators that missed a lost close released a workstation's other secret](bug-survivors-release-the-other-secret.md) | |
 | [A suspended agent postponed its checks of missed rounds](bug-suspension-delays-checks.md) | |
 | [`audit sync` ignored the age of cosignatures](bug-sync-ignored-witness-age.md) | |
 | [`audit sync` ignored a witnessed head before the end of the archive](bug-sync-skips-archived-witnessed-head.md) | |

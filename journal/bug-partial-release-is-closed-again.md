@@ -13,6 +13,7 @@
   `TestDropoutNoticeWaitsForTheRosterRecord`.
 - **Cost:** A second synced replacement of the file in each round, at the start of the uploads. A round aborts, keeping its credits, if more than f validators
   rejoin after a loss of data during its uploads, even if it had never closed. Workstations that have yet to upload then earn nothing. No message or execution rule changes.
-- **Open:** A validator cannot tell an unmarked copy of its data from that round's uploads from a plain restart, so only its release shows the loss
+- **Open:** A validator cannot tell an unmarked copy of its data from that round's uploads from a plain restart, so only its record shows the loss. A release
+  [takes q records](bug-survivors-release-the-other-secret.md#a-second-close-that-comes-first), so this needs records that return to an earlier state too
   (`node.TestPartiallyReleasedRoundIsNotClosedAgainFromCopies`, expected to fail).
 - **Rejected:** A record at the dropout notice alone misses a validator that voted for the close without sending one.

@@ -37,6 +37,8 @@ in which one faulty validator signs with all keys of an ended epoch.
 - After several changes, fewer than q−1 of a validator's peers may hold the other history. It then only logs, and `doctor` reports the difference.
 - The committee's digest is not signed. After a real second history, a faulty validator that has kept its certificates can still stall the ledger with them, until the
   next change of validators, as it can repeat the halt with an abandoned checkpoint.
+  Requiring the digest would not help, because the liar can send the right one. Votes and timeouts must sign it, and a vote signs the block's identifier. An upgrade
+  continues an epoch with its stored blocks and locks, so the snapshot would have to say in which protocol its epoch began. That was not built.
 
 ## Tests
 

@@ -26,6 +26,7 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 		Round:                 sender.state.Domain.Round,
 		Phase:                 sender.state.Phase,
 		ReceiveBytesPerSecond: uint64(sender.Host.GetLinkRates().Receive),
+		Closure:               sender.roleManager.releases.getDecision().record,
 	}
 	status.HasWaitingWorkstations = sender.sessions.HasWaitingWorkstations(sender.peers.GetContactTimeout())
 	status.AwaitedStudies = sender.sessions.AwaitedStudies

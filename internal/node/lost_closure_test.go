@@ -1,17 +1,17 @@
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // lostClosure describes how 4 of 6 validators publish round 1 and lose it, while the other 2, which hold k shares, are
@@ -25,6 +25,8 @@ type lostClosure struct {
 	isQuorumRestarted bool
 	// hasEarlierNotices orders q-1 dropout notices before the stop.
 	hasEarlierNotices bool
+	// hasLiar makes validator 0 act as if it had lost nothing and recorded no closure.
+	hasLiar bool
 }
 
 // dropFailureNotices keeps them from being ordered.
@@ -55,6 +57,8 @@ func loseClosure(t *testing.T, loss lostClosure) *nodetest.Cluster {
 	for _, validator := range survivors {
 		validator.Stop()
 	}
+	copies := cloneDisks(cluster)
+	earlierRecord := directories[0].MemoryReleaseStore
 	if loss.isStoppedInCheckIn {
 		cluster.Mask(workstations...)
 		cluster.Upload(workstations[:7]...)
@@ -67,6 +71,10 @@ func loseClosure(t *testing.T, loss lostClosure) *nodetest.Cluster {
 		if loss.isRecordLost {
 			directories[index].MemoryReleaseStore = nodetest.MemoryReleaseStore{}
 		}
+	}
+	if loss.hasLiar {
+		quorum[0].Disk = copies[0]
+		directories[0].MemoryReleaseStore = earlierRecord
 	}
 	cluster.RunFor(time.Second)
 	cluster.Delivered = nil
@@ -121,16 +129,66 @@ func TestSurvivorsReleaseNoShareOfARoundThatAQuorumHasLost(t *testing.T) {
 	}
 }
 
-func TestEarlierDropoutNoticesDoNotCloseALostRound(t *testing.T) {
+// The failure notices are ordered too late, so the round closes a second time.
+func TestSurvivorsReleaseNoShareUnderASecondClosure(t *testing.T) {
+	for name, loss := range map[string]lostClosure{
+		"records":    {hasEarlierNotices: true},
+		"no records": {hasEarlierNotices: true, isRecordLost: true},
+		"a liar":     {hasEarlierNotices: true, hasLiar: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := loseClosure(t, loss)
+			cluster.RunFor(time.Minute)
+			if phase := cluster.Validators[4].Node.GetStatus().Phase; phase != protocol.PhaseRecovery {
+				t.Fatalf("the round is in phase %v, expected a second close", phase)
+			}
+			cluster.Intercept = nil
+			cluster.RunFor(15 * time.Minute)
+			if hasReleasedShares(cluster, 4) || hasReleasedShares(cluster, 5) {
+				t.Fatal("a validator has released the mask key of a workstation that was credited")
+			}
+			if outcome := cluster.WaitForResult(cluster.Workstations[0]).Outcome; outcome != auditlog.OutcomeFailed {
+				t.Fatalf("the lost round has outcome %q, expected %q", outcome, auditlog.OutcomeFailed)
+			}
+		})
+	}
+}
+
+func TestSharesWaitForAQuorumOfClosureRecords(t *testing.T) {
 	t.Parallel()
-	cluster := loseClosure(t, lostClosure{hasEarlierNotices: true})
-	cluster.RunFor(time.Minute)
-	knownissue.ExpectFailure(t, "earlier dropout notices close a lost round", func() error {
-		if hasReleasedShares(cluster, 4) && hasReleasedShares(cluster, 5) {
-			return errors.New("k validators have released the mask key of a workstation that was credited")
+	cluster := nodetest.NewCluster(t, 4, 1)
+	attachDirectories(cluster)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations...)
+	// Only validator 1 gets a third record, and validator 3 states another closure.
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind != wire.KindPeerStatus {
+			return
 		}
-		return nil
-	})
+		status := nodetest.Decode[peers.Status](envelope.Message.Header)
+		if envelope.From == 3 {
+			status.Closure = &peers.ClosureRecord{}
+		} else if envelope.From != 1 && envelope.To != 1 {
+			status.Closure = nil
+		}
+		envelope.Message = wire.NewMessage(wire.KindPeerStatus, status)
+	}
+	cluster.Upload(cluster.Workstations...)
+	cluster.RunFor(10 * time.Second)
+	for index := range cluster.Validators {
+		if actual := hasReleasedShares(cluster, index); actual != (index == 1) {
+			t.Fatalf("validator %d has released shares: %t, expected that of validator 1 only", index, actual)
+		}
+	}
+	// The others need the record of validator 1, whose shares are ordered, also after a restart.
+	stopValidators(cluster)
+	cluster.Intercept = nil
+	for _, validator := range cluster.Validators[:3] {
+		validator.Start()
+	}
+	cluster.RunFor(10 * time.Second)
+	cluster.RequirePublished(cluster.Workstations...)
 }
 
 func TestFailureNoticesOfFaultyValidatorsDoNotAbortTheUploads(t *testing.T) {

@@ -136,7 +136,7 @@ func (node *Node) recordPeerStatus(from identity.PublicKey, status peers.Status)
 		node.heartbeats.resendDiscardedEvents(from, status)
 	}
 	if status.IsDue != previous.IsDue || status.IsBusy != previous.IsBusy ||
-		status.HasExpired() != previous.HasExpired() {
+		status.HasExpired() != previous.HasExpired() || status.Closure != nil && previous.Closure == nil {
 		node.requestUpdate(0)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // losePartialRelease publishes the round with credited, whose last workstation has yet to upload. Validators 0 to 3
-// then lose their data, and 2 and 3 are left with the records of a crash directly before their release.
+// then lose their data, and the records of 2 and 3 return to before the close.
 func losePartialRelease(
 	cluster *nodetest.Cluster, directories []*validatorDirectory, credited []*nodetest.Workstation,
 ) {

@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -37,9 +36,11 @@ type releaseGuard struct {
 	loadedRosterRound uint64
 	// savingRosterRound and savedRosterRound are the rounds of the last started and finished write of recordRoster.
 	savingRosterRound, savedRosterRound uint64
-	// rejoinedRound is the round in whose uploads the validator has caught up after a loss of data, or 0. It is
+	// rejoinedRound is the round after whose roster the validator has caught up after a loss of data, or 0. It is
 	// unknownReleaseRound from the loss until the validator has caught up.
 	rejoinedRound uint64
+	// decision is nil until the first close.
+	decision *closureDecision
 
 	// mutex guards ReleaseStore and savedRound, because the workers of two rounds may run in any order.
 	mutex      sync.Mutex
@@ -102,32 +103,6 @@ func (guard *releaseGuard) isClosureLost() bool {
 
 // isRoundReleased reports whether the validator may have released shares of the current round.
 func (guard *releaseGuard) isRoundReleased() bool { return guard.state.Domain.Round <= guard.lastRound }
-
-// approveRelease implements custody.Config.ApproveRelease.
-func (guard *releaseGuard) approveRelease(closure *round.Closure) (saveRelease func(), isApproved bool) {
-	if guard.ReleaseStore == nil {
-		return func() {}, true
-	}
-	number := closure.Roster.Domain.Round
-	digest := wire.HashBytes(wire.Encode([]any{wire.HashBytes(closure.Roster.Bytes), closure.IsCredited}))
-	if number == guard.lastRound && guard.lastClosure == unknownClosure {
-		return nil, false // The validator has deleted its shares, and logged why.
-	}
-	if number < guard.lastRound || number == guard.lastRound && digest != guard.lastClosure {
-		guard.Logger.Warn("releasing no shares, because the ledger has lost an earlier closure of this round",
-			"round", number)
-		return nil, false
-	}
-	guard.lastRound = number
-	guard.lastClosure = digest
-	return func() {
-		guard.mutex.Lock()
-		defer guard.mutex.Unlock()
-		if number > guard.savedRound {
-			guard.saveReleaseLocked(number, digest)
-		}
-	}, true
-}
 
 // saveReleaseLocked stops the validator if it cannot replace a usable record, which therefore stays current. Deleting
 // that record would cost the shares and shards at the next start. Without a usable record, the validator continues.

@@ -136,6 +136,7 @@ func (manager *roleManager) startRoles() {
 			Self:              identity.ValidatorIndex(self),
 			RequestUpdate:     manager.requestUpdate,
 			TimeoutFactor:     manager.TimeoutFactor,
+			CheckClosure:      manager.releases.checkClosure,
 		}),
 	}
 }

@@ -70,7 +70,7 @@ func (guard *releaseGuard) finishCatchUp() {
 	guard.loadedRosterRound = 0
 	switch {
 	case guard.rejoinedRound != unknownReleaseRound:
-	case guard.state.Phase == protocol.PhaseSubmit:
+	case guard.state.Phase != protocol.PhaseCheckIn:
 		guard.saveRejoinedRound(guard.state.Domain.Round)
 	default:
 		guard.saveRejoinedRound(0)

@@ -14,7 +14,7 @@ type Schedule struct {
 }
 
 // Advance reports whether status must be sent at now: periodically, and at once when a change could affect a peer's
-// notice. deadline is that of the sender's phase.
+// notice or release of shares. deadline is that of the sender's phase.
 func (schedule *Schedule) Advance(now, deadline time.Time, status Status, factor host.TimeoutFactor) bool {
 	sent := schedule.sentStatus
 	interval := factor.Scale(IdleInterval)
@@ -28,7 +28,7 @@ func (schedule *Schedule) Advance(now, deadline time.Time, status Status, factor
 	}
 	isUrgent := hasUrgentWork || status.IsDue && !sent.IsDue || sent.IsBusy && !status.IsBusy ||
 		status.HasExpired() != sent.HasExpired() || status.HasWaitingWorkstations != sent.HasWaitingWorkstations ||
-		sent.IsOutOfService && !status.IsOutOfService
+		sent.IsOutOfService && !status.IsOutOfService || status.Closure != nil && status.Closure != sent.Closure
 	if !isUrgent && now.Truncate(interval).Equal(schedule.sentAt.Truncate(interval)) {
 		return false
 	}

@@ -55,7 +55,9 @@ type Status struct {
 	// Remaining is the time until the sender's deadline for Phase, 0 if its timer is not running, and negative once
 	// that deadline has passed. If IsDue, it is the negative time for which the grace period has run, without pauses.
 	Remaining time.Duration
-	Echo      Echo
+	// Closure is nil unless the sender has recorded that of Round.
+	Closure *ClosureRecord
+	Echo    Echo
 }
 
 // AnnouncesWork reports whether the notices that end phase of round should wait for the sender.
@@ -79,6 +81,8 @@ func (status Status) HasExpired() bool { return status.IsDue || status.Remaining
 type record struct {
 	status     Status
 	receivedAt time.Time
+	// closure is the last Status.Closure that was not nil, because heartbeats may be reordered.
+	closure *ClosureRecord
 	// echoedAt is when the last heartbeat with Echo.IsHeard arrived.
 	echoedAt time.Time
 	// rejectedAt is when the peer last refused this process's key.
@@ -122,6 +126,7 @@ func (table *Table) Record(peer identity.PublicKey, status Status) {
 	// arrive first.
 	status.Echo.IsHeard = now.Sub(updated.echoedAt) < table.timeoutFactor.Scale(reorderWindow)
 	updated.status = status
+	updated.closure = cmp.Or(status.Closure, updated.closure)
 	updated.receivedAt = now
 	table.records[peer] = updated
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// CountRelayedBytes is relay.Assembler.CountReceivedBytes.
 	CountRelayedBytes func(batch *round.Batch) (sizeBytes int, isFound bool)
+	// CheckClosure reports whether the own shares may leave, and otherwise whether a loss of data prevents that.
+	CheckClosure func() (isConfirmed, isDisputed bool)
 	// Statistics receives the times of the aggregator's steps.
 	Statistics *protocol.RoundStatistics
 	// Self is this validator's index.
@@ -78,6 +80,8 @@ type Aggregator struct {
 	// provenSources sent right sums for the last block, so they are asked before sumSources. Both hold indexes.
 	provenSources, sumSources []int
 
+	// heldRecovery has the own shares until CheckClosure confirms their closure.
+	heldRecovery *protocol.Recovery
 	// pendingShares holds, by validator index, the first recovery message that arrived before it was ordered.
 	pendingShares [][]byte
 	// attemptedMessageCount recovery messages were ordered at the last attempt to recover the secrets, and
@@ -139,9 +143,10 @@ func (aggregator *Aggregator) Update() {
 	if aggregator.closure == nil {
 		if aggregator.closure = aggregator.State.GetClosure(); aggregator.closure != nil {
 			aggregator.closedAt = aggregator.Host.Now()
-			aggregator.releaseShares()
+			aggregator.prepareShares()
 		}
 	}
+	aggregator.releaseShares()
 	aggregator.updateShardSum()
 	aggregator.updateBlock()
 	// A validator whose ledger lags fetches the stripes before it has executed the close.

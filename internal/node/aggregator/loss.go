@@ -7,11 +7,15 @@ import (
 )
 
 // HasEvidenceOfLoss reports that acknowledged data of the round is gone: this validator lacks a shard that it
-// acknowledged, or the recovery messages of a quorum do not open all secrets. No delay of a message causes either.
+// acknowledged, the recovery messages of a quorum do not open all secrets, or the round may have closed before. No
+// delay of a message causes any of these.
 //
 // Any quorum includes k validators that acknowledged a given batch or check-in. So if a connected quorum cannot
 // rebuild it, one of its members has this evidence.
 func (aggregator *Aggregator) HasEvidenceOfLoss() bool {
+	if _, isDisputed := aggregator.CheckClosure(); isDisputed {
+		return true
+	}
 	if !aggregator.isRecovering && aggregator.attemptedMessageCount >= aggregator.State.Committee.GetQuorum() {
 		return true
 	}

@@ -9,11 +9,32 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// prepareShares also runs if the own shares are ordered, because the other validators may wait for the record of the
+// closure that it causes.
+func (aggregator *Aggregator) prepareShares() {
+	if aggregator.hasEnded() {
+		return
+	}
+	aggregator.Custodian.ReleaseShares(aggregator.closure, func(recovery *protocol.Recovery) {
+		switch {
+		case aggregator.State.RecoveryMessages[aggregator.Self] != nil:
+		case slices.ContainsFunc(recovery.Shares, func(value byte) bool { return value != 0 }):
+			aggregator.heldRecovery = recovery
+			aggregator.releaseShares()
+		default:
+			aggregator.submit(protocol.PayloadRecovery, recovery) // It holds no share.
+		}
+	})
+}
+
 func (aggregator *Aggregator) releaseShares() {
-	if !aggregator.hasEnded() && aggregator.State.RecoveryMessages[aggregator.Self] == nil {
-		aggregator.Custodian.ReleaseShares(aggregator.closure, func(recovery *protocol.Recovery) {
-			aggregator.submit(protocol.PayloadRecovery, recovery)
-		})
+	if aggregator.heldRecovery == nil {
+		return
+	}
+	if isConfirmed, _ := aggregator.CheckClosure(); isConfirmed {
+		recovery := aggregator.heldRecovery
+		aggregator.heldRecovery = nil
+		aggregator.submit(protocol.PayloadRecovery, recovery)
 	}
 }
 

@@ -32,9 +32,9 @@ type Config struct {
 	Self identity.ValidatorIndex
 	// OnStored is called on the event loop after a shard is stored.
 	OnStored func()
-	// ApproveRelease, if not nil, is called on the event loop. If it approves, a worker calls saveRelease before any
-	// share leaves the validator. Otherwise the validator acts as if it held no shares.
-	ApproveRelease func(closure *round.Closure) (saveRelease func(), isApproved bool)
+	// ApproveRelease, if not nil, is called on the event loop. If it refuses, the validator acts as if it held no
+	// shares.
+	ApproveRelease func(closure *round.Closure) (isApproved bool)
 	// MeasureFreeDiskBytes is nil for a Store without a size.
 	MeasureFreeDiskBytes func() (uint64, error)
 	// ShardMemoryBytes, or core.DefaultShardMemoryBytes if it is 0, decides KeepsShardsOnDisk.

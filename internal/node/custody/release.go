@@ -30,10 +30,7 @@ func (index shareIndex) addRecord(stored *record) {
 
 // ReleaseShares passes use this validator's shares of the secrets that unmask the sum of closure.
 func (custodian *Custodian) ReleaseShares(closure *round.Closure, use func(*protocol.Recovery)) {
-	saveRelease, isApproved := func() {}, true
-	if custodian.ApproveRelease != nil {
-		saveRelease, isApproved = custodian.ApproveRelease(closure)
-	}
+	isApproved := custodian.ApproveRelease == nil || custodian.ApproveRelease(closure)
 	var records []*record
 	for _, held := range custodian.deliveries {
 		if held.stored != nil && isApproved {
@@ -41,9 +38,6 @@ func (custodian *Custodian) ReleaseShares(closure *round.Closure, use func(*prot
 		}
 	}
 	custodian.Host.Go(func() func() {
-		if isApproved {
-			saveRelease()
-		}
 		index := shareIndex{}
 		for _, stored := range records {
 			index.addRecord(stored)

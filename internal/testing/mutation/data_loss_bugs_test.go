@@ -90,9 +90,17 @@ var dataLossBugs = []bug{{
 	original: ">= state.Committee.GetThreshold()", replacement: ">= state.Committee.GetThreshold()-1",
 	detectors: []string{"node.TestFailureNoticesOfFaultyValidatorsDoNotAbortTheUploads"},
 }, {
-	name: "data loss: shares are released under two closures", file: "node/release_guard.go",
+	name: "data loss: shares are released under two closures", file: "node/closure_record.go",
 	original: "digest != guard.lastClosure", replacement: "false",
 	detectors: []string{"node.TestValidatorReleasesNoShareUnderASecondClosure"},
+}, {
+	name: "data loss: shares leave before a quorum has recorded", file: "node/aggregator/unmask.go",
+	original: "CheckClosure(); isConfirmed {", replacement: "CheckClosure(); isConfirmed || true {",
+	detectors: []string{"node.TestSharesWaitForAQuorumOfClosureRecords"},
+}, {
+	name: "data loss: records after a loss confirm a closure", file: "node/closure_record.go",
+	original: "recordCount-afterLossCount >", replacement: "recordCount+afterLossCount >",
+	detectors: []string{"node.TestSurvivorsReleaseNoShareUnderASecondClosure"},
 }, {
 	name: "data loss: each wipe costs the share key", file: "node/release_guard.go",
 	original:    "case hasRecord:\n\tcase !errors.Is(err, fs.ErrNotExist):",
