@@ -138,3 +138,9 @@ also costs its raw bytes, since packing takes 1 ns for each: otherwise a flooder
 
 `floods` lost no credit afterwards, but **misses its `max_slowdown` of 2, as it did before this change.** On 32 idle cores at f82fbae3 its rounds took 2.2 s without the flood, and 12.4, 16.5, 2.7 and 14.3 s with it.
 Side by side on 16 shared cores each, the ratio was 3.1 at 7310012c and 3.7 afterwards, in one run each. There a flooder's own gateway held the check-in for 3 to 10 s, and the uploads took twice as long. Which change began that is not known.
+
+## The size of an answer with a piece
+
+Artifacts travel in pieces of at most 2 MiB, but the transport still allocated any announced answer up to the size of a snapshot or a model: 64 MiB to 2 GB, twice over
+for all peers together. A faulty source needed only to be asked for a piece. Such an answer now has at most 2.2 MiB (`node.TestAnswerWithAnArtifactHoldsOnlyOnePiece`).
+Found by reading the code. Answers with a snapshot or to a query keep the larger limit.

@@ -71,6 +71,7 @@ func listMessageTypes() wire.MessageTypes {
 		},
 		wire.KindArtifact: {
 			Decode: wire.DecodeAs[artifact.Answer], Limits: scalar, Body: large, IsSolicited: true,
+			MaxBodyBytes: artifact.MaxAnswerBodyBytes,
 		},
 	}
 	// Stripes and artifacts give the own workstations their model, which a slow link must not delay.

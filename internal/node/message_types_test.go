@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
 	"tavora.example/fedledger/internal/ledger/consensus"
@@ -47,6 +49,16 @@ func TestArraysOfNullsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 			t.Errorf("kind %d with %d bytes allocates %d MiB, expected at most 2",
 				message.Kind, len(message.Header), actual>>20)
 		}
+	}
+}
+
+func TestAnswerWithAnArtifactHoldsOnlyOnePiece(t *testing.T) {
+	const pieceBytes = 2 << 20
+	incompressible := make([]byte, pieceBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible) // It never fails.
+	minBytes := len(artifact.EncodePiece(incompressible, true))
+	if limit := node.MessageTypes[wire.KindArtifact].MaxBodyBytes; limit < minBytes || limit > 2*pieceBytes {
+		t.Errorf("MaxBodyBytes is %d, expected %d to %d", limit, minBytes, 2*pieceBytes)
 	}
 }
 

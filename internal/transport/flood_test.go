@@ -21,6 +21,9 @@ var (
 		wire.KindCheckInDelivery: {Decode: wire.DecodeAs[any], Limits: testLimits, ItemCost: 4 * testMaxBodyBytes},
 		wire.KindArtifactRequest: {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindArtifact},
 		wire.KindShardRequest:    {Decode: wire.DecodeAs[any], Limits: testLimits, AnswerKind: wire.KindShardResponse},
+		wire.KindFragment: {
+			Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyShard, MaxBodyBytes: 8,
+		},
 		wire.KindArtifact: {
 			Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true,
 		},
@@ -65,6 +68,7 @@ func TestMessagesBeyondTheirTypeNeverReachTheHandler(t *testing.T) {
 			wire.NewMessage(wire.KindShardProbe, make([]byte, testLimits.MaxBytes)),
 			wire.NewMessage(wire.KindShardProbe, "unexpected body").WithBody(make([]byte, 4)),
 			wire.NewMessage(wire.KindShardSum, "large body").WithBody(make([]byte, 104)),
+			wire.NewMessage(wire.KindFragment, "body above MaxBodyBytes").WithBody(make([]byte, 12)),
 			wire.NewMessage(wire.KindArtifact, "unsolicited"),
 			wire.NewMessage(wire.KindStripe, "unknown kind"),
 			wire.NewMessage(wire.KindShardSum, "valid").WithBody(make([]byte, 100)),

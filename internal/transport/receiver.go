@@ -252,6 +252,8 @@ func (receiver *receiver) admitMessage(announced announcement) bool {
 		return false
 	case messageType.Body == wire.BodyNone && announced.bodyLength > 0:
 		return false
+	case messageType.MaxBodyBytes > 0 && announced.bodyLength > messageType.MaxBodyBytes:
+		return false
 	case messageType.Body == wire.BodyShard && int64(announced.bodyLength) > receiver.mesh.maxShardBytes.Load():
 		return false
 	}

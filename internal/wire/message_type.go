@@ -23,6 +23,8 @@ type MessageType struct {
 	Decode func(header []byte) (any, error)
 	Limits Limits
 	Body   BodySize
+	// MaxBodyBytes, if not 0, further bounds the body.
+	MaxBodyBytes int
 	// ItemCost is the processor time that an item of the header can cause outside the event loop after its decoding.
 	ItemCost time.Duration
 	// AnswerKind is set for a request to fetch data.

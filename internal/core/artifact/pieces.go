@@ -17,6 +17,9 @@ const (
 	maxPieceBytes    = 2 << 20
 )
 
+// MaxAnswerBodyBytes holds the largest piece, and the index of an artifact of 128 GiB.
+var MaxAnswerBodyBytes = GetMaxPieceSize(maxPieceBytes)
+
 // IndexNumber is the Request.Number that asks for the index of an artifact: the hash of each of its pieces. An artifact
 // of one piece has no index, and the answer is that piece.
 const IndexNumber = -1
