@@ -30,6 +30,12 @@ and the survivors then released their shares.
 - **Liveness:** A result takes the votes of q validators that have executed the close, and each states it, also after a restart. At most f mark their statements.
   Requiring q unmarked ones would cover lost records beside faulty validators too, but fail a round with one new machine and one dead validator.
 - **Test:** `node.TestSurvivorsReleaseNoShareUnderASecondClosure` and `TestSharesWaitForAQuorumOfClosureRecords`, each with a mutation.
-- **Cost:** One message delay, and one heartbeat to each validator in each round. The shares are now collected during the sync, and not after it. MEASUREMENT
+- **Cost:** One message delay, and one heartbeat to each validator in each round. The shares are now collected during the sync, and not after it.
+  The table has the median close of 10 rounds, in three alternating runs of 7 validators with 140 workstations and 100,000 parameters, on 8 cores of a loaded machine.
 - **Rejected:** Restored validators could refuse to vote for a second close, without that delay. But they vote before they have executed, and so do not know which block closes.
   Waiting only after a restart or a detected outage would make privacy depend on timing.
+
+| Round trip | Before, ms | After, ms |
+|---|---|---|
+| Loopback | 39, 58, 41 | 36, 70, 55 |
+| 40 ms | 366, 377, 375 | 389, 380, 382 |

@@ -22,7 +22,7 @@ It runs in the urgent class, which gave the payload lane one event in 99. The mi
 ## Changes
 
 - A pass lists the peers once, and the sources once for each block. It takes at most a tenth of the loop's time.
-- After 10 ms of urgent events, the other classes get up to 5 ms. That bounds this kind of fault, whatever makes urgent events slow. A flood on another lane delays consensus by at most a half.
+- After 10 ms of urgent events, the other classes get up to 5 ms. That bounds this kind of fault, whatever makes urgent events slow. A flood on another lane delays consensus by a half, and by the last event of each turn.
 
 | Build, one run each at load averages of 60 to 580 | The slowest validator's end of the round, after the median's |
 |---|---|
@@ -31,3 +31,13 @@ It runs in the urgent class, which gave the payload lane one event in 99. The mi
 | Both | 4.5 s. Its receipts were 9.1 s late |
 
 So the first change is the gain. The second shows none in these runs, and is kept for the kind: in its test, payloads beside a saturating urgent event take 0.3 s, for 32 s by calculation before.
+
+## Review
+
+A model reviewed both changes and the [run clock](overload-feedback.md), and found no fault. These runs of 7 validators, 140 workstations and 1,000,000 parameters on 8 cores lost no credit:
+
+| Fault | Result |
+|---|---|
+| One validator shares a core with 30 busy loops for 8 rounds | Rounds of 4.8 to 7.3 s, against 1.5 s |
+| One is paused for 12 s in check-in, or for 20 s in the uploads | That phase takes 6.3 or 4.4 s |
+| Two are paused for 3 s at the close | Closes of 0.7 to 1.2 s, against 0.2 s |
