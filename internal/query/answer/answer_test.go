@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"gonum.org/v1/gonum/stat"
+	"gonum.org/v1/gonum/stat/distuv"
 
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/testing/querytest"
@@ -406,6 +407,34 @@ func TestNoisyIntervalsCoverTheExactValues(t *testing.T) {
 	}
 	if coverage := coveredCount / totalCount; len(totalCounts) < 25 || math.Abs(coverage-0.95) > 0.02 {
 		t.Errorf("%d kinds of statistics have the coverage %.3f, expected 0.95", len(totalCounts), coverage)
+	}
+}
+
+// The noise of a count is normal, so the probability that it lies between two offsets follows without sampling it. The
+// replicates' error in that probability, 0.007 in one release, must not repeat itself in every release.
+func TestEachNoisyCountHasTheStatedCoverage(t *testing.T) {
+	const trialCount, deviation = 100, 24
+	definition := querytest.Parse(querytest.Differential + `columns.died.categories = [0, 1]
+columns.predicted.categories = [0, 1]
+questions = [{kind = "confusion", columns = ["died", "predicted"]}]
+`)
+	sums := querytest.ComputeSums(definition, drawRows(1, 20_000))
+	coverages := map[string]float64{}
+	for trial := range trialCount {
+		result := querytest.NewNoisyResult(definition, sums, deviation, newRandom(-1-trial))
+		values := indexValues(querytest.RequireValue(Compute(definition, result, true)))
+		for name, cellCount := range map[string]float64{
+			"accuracy/count": 4, "confusion matrix/0/0/count": 1, "confusion matrix/0/1/count": 1,
+			"confusion matrix/1/0/count": 1, "confusion matrix/1/1/count": 1,
+		} {
+			noise := distuv.Normal{Mu: values[name].Estimate, Sigma: deviation * math.Sqrt(cellCount)}
+			coverages[name] += (noise.CDF(values[name].High) - noise.CDF(values[name].Low)) / trialCount
+		}
+	}
+	for name, coverage := range coverages {
+		if !(math.Abs(coverage-0.95) < 0.003) {
+			t.Errorf("%s: the coverage is %.4f, expected 0.95", name, coverage)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,13 +15,14 @@ import (
 const replicateCount, tailCount = 999, 24
 
 // simulateIntervals gives the values of tables their 95% intervals. It adds the noise again, many times, and takes the
-// percentiles of each statistic. The seeds are fixed, so every reader gets the same intervals.
+// percentiles of each statistic. The seeds follow from the release, so every reader gets the same intervals. With
+// fixed ones, the replicates' sampling error would make some intervals too narrow in every release.
 func (totals *totals) simulateIntervals(tables []*Table) {
 	replicates := make([][]Value, replicateCount)
 	parallel.ForEach(replicateCount, func(index int) {
 		replicate := *totals
 		replicate.tables = nil
-		random := newRandom(index)
+		random := rand.New(rand.NewPCG(uint64(index), binary.LittleEndian.Uint64(totals.fileDigest[:])))
 		for _, table := range totals.tables {
 			replicate.tables = append(replicate.tables, table.addNoise(totals.noiseDeviation, random))
 		}

@@ -12,6 +12,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/query"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // tensor holds the totals of one tensor of a query.Table.
@@ -31,6 +32,7 @@ type totals struct {
 	// tables is in the order of definition.Tables.
 	tables         []tableTotals
 	noiseDeviation float64
+	fileDigest     wire.Digest
 }
 
 func readTotals(definition *query.Definition, file []byte) (*totals, error) {
@@ -54,7 +56,7 @@ func readTotals(definition *query.Definition, file []byte) (*totals, error) {
 		}
 		tensors = append(tensors, next)
 	}
-	result := &totals{definition: definition}
+	result := &totals{definition: definition, fileDigest: wire.HashBytes(file)}
 	for _, table := range definition.Tables {
 		result.tables = append(result.tables, tensors[:1+len(table.Terms)])
 		tensors = tensors[1+len(table.Terms):]
