@@ -279,7 +279,7 @@ func describeProposalState(proposal *governance.Proposal, quorum int) string {
 	case proposal.Round != 0:
 		return fmt.Sprintf("%s after round %d", proposal.Outcome, proposal.Round)
 	case count >= quorum:
-		return "approved, applies when the round ends"
+		return "approved, applies when the round ends if it is still valid"
 	default:
 		return cmp.Or(proposal.Outcome, fmt.Sprintf("open, %d of %d approvals", count, quorum))
 	}

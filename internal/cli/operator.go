@@ -32,6 +32,9 @@ func configureOperatorCommand(
 			command.PrintErrf("this hospital has reached its limit of actions in round %d; waiting for round %d, "+
 				"at most until --timeout of %v has passed\n", round, round+1, *timeout)
 		}
+		client.OnLeadChangeQueued = func(round uint64) {
+			command.PrintErrf("waiting for the end of round %d, which applies or rejects the change\n", round)
+		}
 		client.OnSlowRequest = func(awaited string) {
 			command.PrintErrf("waiting for %s, at most until --timeout of %v has passed; 'fedledger doctor' shows "+
 				"faults\n", awaited, *timeout)

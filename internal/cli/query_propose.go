@@ -59,14 +59,7 @@ func newProposeQueryCommand() *cobra.Command {
 // submitLeadQuery returns once the query exists, so that its hospitals can join.
 func submitLeadQuery(ctx context.Context, draft *proposalDraft) (*report, error) {
 	name := draft.Plan.Name
-	outcome, err := draft.client.SubmitAction(ctx, &governance.Action{Lead: &draft.Change}, nil)
-	if err == nil {
-		err = draft.client.WaitForRoundEnd(ctx, outcome.Round)
-	}
-	if err == nil {
-		err = draft.client.SelectStudy(ctx, name)
-	}
-	if err != nil {
+	if _, err := draft.client.SubmitLeadChange(ctx, &draft.Change); err != nil {
 		return nil, err
 	}
 	return newReport(map[string]any{"query": name},

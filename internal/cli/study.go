@@ -47,25 +47,14 @@ func configureStudyCommand(command *cobra.Command, run studyAction) *cobra.Comma
 	})
 }
 
-// effectFlag is --wait of a command whose action takes effect when the round ends.
-type effectFlag struct{ waits *bool }
-
-func addEffectFlag(command *cobra.Command) effectFlag {
-	return effectFlag{command.Flags().Bool("wait", false, "return only once the round has ended")}
+func addConsentWaitFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("wait", false, "return only once the round has ended")
 }
 
-// reportEffect returns the report of an action on study, whose text ends with effect.
-func (flag effectFlag) reportEffect(
-	ctx context.Context, client *operator.Client, study *governance.StudyDetail, outcome *governance.Outcome,
-	effect string,
-) (_ *report, err error) {
-	if *flag.waits {
-		err = client.WaitForRoundEnd(ctx, outcome.Round)
-	}
-	value := map[string]any{
-		"study": study.Terms.Name, "terms_digest": study.TermsDigest, "from_round": outcome.Round + 1,
-	}
-	return newReport(value, "study %s, from round %d on: %s", study.Terms.Name, outcome.Round+1, effect), err
+// newEffectReport describes an action on study that has effect once round has ended.
+func newEffectReport(study *governance.StudyDetail, round uint64, effect string) *report {
+	value := map[string]any{"study": study.Terms.Name, "terms_digest": study.TermsDigest, "from_round": round + 1}
+	return newReport(value, "study %s, from round %d on: %s", study.Terms.Name, round+1, effect)
 }
 
 func newStudyJoinCommand() *cobra.Command {
@@ -74,7 +63,7 @@ func newStudyJoinCommand() *cobra.Command {
 		"the `NAMES` that take part, separated by commas (default: those named before, or else all, later ones too)")
 	digest := command.Flags().String("digest", "",
 		"the digest that 'study show NAME' printed (required once the terms have changed)")
-	flag := addEffectFlag(command)
+	waits := addConsentWaitFlag(command)
 	return configureStudyCommand(command, func(
 		ctx context.Context, client *operator.Client, overview *governance.Overview, _ []string,
 	) (*report, error) {
@@ -102,10 +91,13 @@ func newStudyJoinCommand() *cobra.Command {
 			return nil, err
 		}
 		outcome, err := client.SubmitConsent(ctx, study, consent)
+		if err == nil && *waits {
+			err = client.WaitUntilJoined(ctx, outcome.Round)
+		}
 		if err != nil {
 			return nil, err
 		}
-		return flag.reportEffect(ctx, client, study, outcome, "joined with "+describeWorkstations(&consent))
+		return newEffectReport(study, outcome.Round, "joined with "+describeWorkstations(&consent)), nil
 	})
 }
 
@@ -118,22 +110,24 @@ func describeWorkstations(consent *membership.Consent) string {
 
 func newStudyLeaveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "leave NAME", Short: "Leave or decline a study, which ends access to its models"}
-	flag := addEffectFlag(command)
+	waits := addConsentWaitFlag(command)
 	return configureStudyCommand(command, func(
 		ctx context.Context, client *operator.Client, overview *governance.Overview, _ []string,
 	) (*report, error) {
 		outcome, err := client.SubmitConsent(ctx, overview.Study, membership.Consent{HasLeft: true})
+		if err == nil && *waits {
+			err = client.WaitForRoundEnd(ctx, outcome.Round)
+		}
 		if err != nil {
 			return nil, err
 		}
-		return flag.reportEffect(ctx, client, overview.Study, outcome, "left")
+		return newEffectReport(overview.Study, outcome.Round, "left"), nil
 	})
 }
 
 // newLeadCommand returns the command by which a study's lead makes a change of kind without a vote.
 func newLeadCommand(usage, summary string, kind governance.Kind, parse changeParser) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary}
-	flag := addEffectFlag(command)
 	return configureStudyCommand(command, func(
 		ctx context.Context, client *operator.Client, overview *governance.Overview, arguments []string,
 	) (*report, error) {
@@ -142,7 +136,7 @@ func newLeadCommand(usage, summary string, kind governance.Kind, parse changePar
 			return nil, err
 		}
 		draft.Study = client.GetStudyID()
-		outcome, err := client.SubmitAction(ctx, &governance.Action{Lead: &draft.Change}, nil)
+		round, err := client.SubmitLeadChange(ctx, &draft.Change)
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +146,7 @@ func newLeadCommand(usage, summary string, kind governance.Kind, parse changePar
 		if values := draft.ListCurrentValues(members); len(values) > 0 {
 			effect += "; replaces " + formatAssignments(values)
 		}
-		return flag.reportEffect(ctx, client, overview.Study, outcome, effect)
+		return newEffectReport(overview.Study, round, effect), nil
 	})
 }
 

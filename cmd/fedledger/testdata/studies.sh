@@ -62,13 +62,13 @@ expect_failure 'no trainer' fedledger study show liver --save-trainer joined.tar
 expect_failure 'the lead of study "lung" is "north"' fedledger study configure lung learning_rate=3e-4 --directory south
 expect_failure 'delegate only' fedledger study configure lung learning_rate=1 --directory north
 expect_failure 'leading digit' fedledger study configure lung learning_rate=.001 --directory north
-fedledger study pause lung --directory north --wait
+fedledger study pause lung --directory north
 expect_output 'replaces learning_rate="1e-3"' fedledger study configure lung learning_rate=3e-4 --directory north
 fedledger model list --study lung --directory north | grep trained > models.txt
 read -r first_round _ first_model _ < models.txt
 fedledger model export first.safetensors --study lung --round "$first_round" --key-directory east-ct
 expect_output "$first_model" fedledger model inspect first.safetensors
-expect_output 'manifest [0-9a-f]+\)$' fedledger study rollback lung "$first_round" --directory north --wait
+expect_output 'manifest [0-9a-f]+\)$' fedledger study rollback lung "$first_round" --directory north
 wait_until eval '[ "$(get_model lung)" = "$first_model" ]'
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory west-ct
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory north-mri

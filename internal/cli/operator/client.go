@@ -30,6 +30,8 @@ type Client struct {
 	Directory string
 	// OnActionLimit, if not nil, is called when SubmitAction must wait for the end of round.
 	OnActionLimit func(round uint64)
+	// OnLeadChangeQueued, if not nil, is called when SubmitLeadChange begins to wait for the end of round.
+	OnLeadChangeQueued func(round uint64)
 	// OnSlowRequest, if not nil, is called on another goroutine with what a request awaits after slowRequestDelay.
 	OnSlowRequest func(awaited string)
 
@@ -99,7 +101,7 @@ func (client *Client) sendRequest(
 	defer client.watchRequest(request)()
 	switch {
 	case client.member == nil, request.Operation == protocol.GetStatus, request.Operation == protocol.GetEntries,
-		request.Operation == protocol.GetCheckpoint:
+		request.Operation == protocol.GetCheckpoint, request.Operation == protocol.GetResult:
 	case request.Operation == protocol.GetGovernance:
 		return client.member.getOverview(ctx, request)
 	case request.Operation == protocol.SubmitAction && !request.Action.IsVote():

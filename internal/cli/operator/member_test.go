@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -9,37 +10,68 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// applyChange has a quorum approve change, and waits until each validator has applied it.
+func applyChange(
+	ctx context.Context, t *testing.T, layout localcluster.Layout, change governance.Change, modelFile []byte,
+) {
+	var voters []*Client
+	for index := range identity.GetQuorum(membership.MinValidators) {
+		voters = append(voters, connectOperator(ctx, t, layout, index))
+	}
+	outcome, err := voters[0].SubmitAction(ctx, newProposal(change), modelFile)
+	requireNoError(t, err)
+	proposal, _, err := voters[0].GetProposal(ctx, outcome.Proposal, false)
+	requireNoError(t, err)
+	approval := &governance.Action{Approve: proposal.ID, ProposalDigest: proposal.ComputeDigest()}
+	for _, voter := range voters[1:] {
+		requireNoError(t, pollUntilSuccess(ctx, func() error {
+			_, err := voter.SubmitAction(ctx, approval, nil)
+			return err
+		}))
+	}
+	for index := range membership.MinValidators {
+		_, _, err = connectOperator(ctx, t, layout, index).GetProposal(ctx, proposal.ID, true)
+		requireNoError(t, err)
+	}
+}
+
+func TestMemberLearnsTheDecisionOfItsLeadChange(t *testing.T) {
+	t.Parallel()
+	ctx, layout := startConsortium(t, localcluster.Hospital{IsMember: true})
+	change, file := nodetest.NewStudyChange(
+		nodetest.StudyOptions{Name: "lung", Hospitals: []int{membership.MinValidators, 0, 1}, ParameterCount: 2})
+	applyChange(ctx, t, layout, change, file)
+	member := connectOperator(ctx, t, layout, membership.MinValidators)
+	overview, err := member.SelectGovernedStudy(ctx, "lung")
+	requireNoError(t, err)
+	outcome, err := member.SubmitConsent(ctx, overview.Study, membership.Consent{})
+	requireNoError(t, err)
+	requireNoError(t, member.WaitUntilJoined(ctx, outcome.Round))
+	round, err := member.SubmitLeadChange(ctx, &governance.Change{Kind: governance.PauseTraining, Study: 1})
+	requireNoError(t, err)
+	validator := connectOperator(ctx, t, layout, 0)
+	requireNoError(t, validator.WaitForRoundEnd(ctx, round))
+	overview, err = validator.SelectGovernedStudy(ctx, "lung")
+	requireNoError(t, err)
+	if !overview.IsPaused {
+		t.Errorf("the study is not paused in round %d, expected that after round %d", overview.Round, round)
+	}
+}
 
 func TestMembersLongestListAppliesAllOrNothing(t *testing.T) {
 	t.Parallel()
 	const rowCount = governance.MaxWorkstationsPerAction
 	ctx, layout := startConsortium(t, localcluster.Hospital{IsMember: true})
 	name := localcluster.GetHospitalName(membership.MinValidators)
-	var voters []*Client
-	for index := range identity.GetQuorum(membership.MinValidators) {
-		voters = append(voters, connectOperator(ctx, t, layout, index))
-	}
 	for _, change := range []governance.Change{
 		{Kind: governance.SetQuota, Name: name, Quota: rowCount},
 		{Kind: governance.SetSampleQuota, Name: name, SampleQuota: rowCount},
 	} {
-		outcome, err := voters[0].SubmitAction(ctx, newProposal(change), nil)
-		requireNoError(t, err)
-		proposal, _, err := voters[0].GetProposal(ctx, outcome.Proposal, false)
-		requireNoError(t, err)
-		approval := &governance.Action{Approve: proposal.ID, ProposalDigest: proposal.ComputeDigest()}
-		for _, voter := range voters[1:] {
-			requireNoError(t, pollUntilSuccess(ctx, func() error {
-				_, err := voter.SubmitAction(ctx, approval, nil)
-				return err
-			}))
-		}
-		for index := range membership.MinValidators {
-			_, _, err = connectOperator(ctx, t, layout, index).GetProposal(ctx, proposal.ID, true)
-			requireNoError(t, err)
-		}
+		applyChange(ctx, t, layout, change, nil)
 	}
 	member := connectOperator(ctx, t, layout, membership.MinValidators)
 	var action governance.Action

@@ -70,3 +70,22 @@ func (client *Client) SubmitConsent(
 	consent.Sign(client.dialer.Key, ledger)
 	return client.SubmitAction(ctx, &governance.Action{Consent: &consent}, nil)
 }
+
+// WaitUntilJoined waits for the end of round, and fails if that has voided the consent to the selected study.
+func (client *Client) WaitUntilJoined(ctx context.Context, round uint64) error {
+	for {
+		if err := client.WaitForRoundEnd(ctx, round); err != nil {
+			return err
+		}
+		switch overview, err := client.GetOverview(ctx); {
+		case err != nil:
+			return err
+		case overview.Round <= round: // The validators that answer a member may be behind its gateway.
+		case overview.Study.Consent.Terms != overview.Study.TermsDigest:
+			return fmt.Errorf("a change of the terms has voided the consent; read 'fedledger study show %s', and join "+
+				"again", client.studyName)
+		default:
+			return nil
+		}
+	}
+}
