@@ -80,6 +80,9 @@ func newStudyShowCommand() *cobra.Command {
 			writeTerms(table, overview)
 			fmt.Fprintf(table, "state\t%s\nreleased rounds\t%s\nmodel\t%v\n",
 				summary.State, formatReleases(&summary), summary.Model)
+			if summary.IsAborting {
+				fmt.Fprintln(table, "last round\taborted")
+			}
 			if summary.DueUnixMillis != 0 {
 				dueTime := time.UnixMilli(summary.DueUnixMillis).UTC()
 				fmt.Fprintf(table, "next round due\t%s\n", dueTime.Format(time.RFC3339))

@@ -26,6 +26,8 @@ type Inspection struct {
 	Membership *membership.Membership
 	// Snapshot has all studies. It is immutable, and nil at a light gateway.
 	Snapshot *round.Snapshot
+	// Tasks holds, at a light gateway, the latest known task of each joined study that has not ended.
+	Tasks []*protocol.Opening
 	// LoadArtifact reads the disk, and returns nil for an absent artifact. It is nil if Snapshot is.
 	LoadArtifact func(wire.Digest) []byte
 	// IsForeignRound reports a light gateway whose hospital has not joined the round's study. Membership is then that

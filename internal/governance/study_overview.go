@@ -49,6 +49,8 @@ type StudySummary struct {
 	Uncharged differential.Uncharged `json:"uncharged,omitzero"`
 	// DueUnixMillis is the agreed time at which the next round is due, or 0 unless the study is active.
 	DueUnixMillis int64 `json:"due_unix_millis,omitempty"`
+	// IsAborting reports that the last round aborted, apart from those that ended early for a change.
+	IsAborting bool `json:"aborting,omitempty"`
 	// RoundSchedule is the result of Membership.ComputeRoundSchedule.
 	RoundSchedule membership.Duration `json:"round_schedule"`
 }

@@ -189,6 +189,11 @@ func (light *Node) Inspect() *core.Inspection {
 		EndedRounds:    light.history.participations.ListParticipations(),
 		FailureReports: maps.Clone(light.sessions.FailureReports),
 	}
+	for _, reference := range light.studies.references {
+		if held := light.studies.tasks[reference.Study]; held != nil {
+			inspection.Tasks = append(inspection.Tasks, held.value.(*study).opening)
+		}
+	}
 	if roles := light.roles; roles == nil {
 		// Monitoring describes the last one.
 		inspection.Status.Rounds = []protocol.RoundStatistics{{OpenedAt: inspection.Status.Time}}

@@ -3,16 +3,20 @@ package light_test
 import (
 	"bytes"
 	"encoding/json"
+	"net/http/httptest"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/validator/dashboard"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -133,6 +137,38 @@ func TestMemberFetchesOnlyTheModelsOfItsStudies(t *testing.T) {
 		fixture.RunFor(10 * nodetest.Latency)
 		if sizeBytes := fixture.countArtifactBytes(digest); sizeBytes > 0 {
 			t.Errorf("the member got %d bytes of artifact %v of the other study, expected none", sizeBytes, digest)
+		}
+	}
+}
+
+// Nobody checks in, so the rounds of the member's two studies and of a foreign one abort in turn.
+func TestMemberExportsEachStudyInEveryRound(t *testing.T) {
+	fixture := newStudyFixture(t)
+	hospitalLists := [][]int{{0, 1, memberIndex}, {1, 2, 3}, {0, 2, memberIndex}}
+	for index, name := range []string{"aborting", "foreign", "second"} {
+		fixture.JoinStudy(fixture.CreateStudy(nodetest.StudyOptions{
+			Name: name, Hospitals: hospitalLists[index], ParameterCount: 31,
+			Settings: map[string]string{"check_in_timeout": "2s", "training_time": "1s"},
+		}), hospitalLists[index]...)
+	}
+	fixture.RunFor(time.Minute) // Each study aborts at least twice.
+	handler := dashboard.NewHandler(dashboard.Config{
+		Inspect: func(visit func(*core.Inspection)) { visit(fixture.member.Core.Inspect()) },
+	})
+	openStudies := map[membership.StudyID]bool{}
+	for len(openStudies) < len(hospitalLists) && !t.Failed() {
+		fixture.RunFor(time.Second)
+		openStudies[fixture.GetSnapshot().OpenStudy] = true
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), "GET", "http://127.0.0.1/metrics", nil))
+		for _, expected := range []string{
+			`study_info{participation="joined",state="active",study="aborting"} 1`,
+			`study_info{participation="joined",state="active",study="second"} 1`,
+			`study_unpublished_rounds{study="aborting"} [2-9]`, "consecutive_unpublished_rounds 0",
+		} {
+			if !regexp.MustCompile("\nfedledger_" + expected).Match(response.Body.Bytes()) {
+				t.Errorf("the metrics lack %s in a round of study %d", expected, fixture.GetSnapshot().OpenStudy)
+			}
 		}
 	}
 }

@@ -36,6 +36,7 @@ func (state *State) GetOverview(hospital string, id membership.StudyID, proposal
 func (view StudyView) Summarize(hospital string) governance.StudySummary {
 	summary := governance.NewStudySummary(view.Membership, hospital)
 	summary.ReleaseCount = view.ReleaseCount
+	summary.IsAborting = view.Schedule.Backoff > 0
 	summary.Model = view.Model
 	summary.Budget = view.Membership.Settings.GetBudget(view.SpentRho)
 	summary.Uncharged = view.GetUncharged(&view.Membership.Settings)

@@ -30,3 +30,10 @@ grep 'rejected the change at the end of round [0-9]*: the lead "north" .* has no
 if wait "$join_id"; then exit 1; fi
 grep 'has voided the consent' join.log
 test ! -s configure.txt -a ! -s join.txt
+
+# Nobody trains this study, so its rounds abort.
+apply_change study liver --model lung.safetensors --hospitals north,south,east --collusion-limit 1 --set privacy=exact \
+  --set training_time=100ms --set check_in_timeout=100ms
+for name in "${voters[@]}"; do fedledger study join liver --directory "$name"; done
+wait_until grep 'round ended.* study=liver outcome=aborted.* workstations checked in' north.log
+expect_output 'warning +study +"liver" .* its last round aborted' fedledger doctor --directory north

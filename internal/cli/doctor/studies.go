@@ -23,6 +23,9 @@ func checkStudies(studies []governance.StudySummary) (findings []Finding) {
 				study.JoinedCount, study.ParticipantCount), "ask the others to join, with enough workstations")
 		case study.State == governance.StudyOutOfBudget:
 			addWarning("has spent its privacy budget", "propose a larger budget or its end")
+		case study.State == governance.StudyActive && study.IsAborting:
+			addWarning(fmt.Sprintf("has released %d rounds, and its last round aborted", study.ReleaseCount),
+				"find the abort reason and the missing workstations on the dashboard")
 		default:
 			findings = append(findings, newSuccess("study", "%q is %s after %d rounds",
 				study.Name, study.State, study.ReleaseCount))

@@ -118,7 +118,7 @@ func TestOneRequestReadsBoundedEntries(t *testing.T) {
 	ledger.endRound(auditlog.OutcomePublished, make([]int, maxEntriesPerRequest)...)
 	var history history
 	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
-		if count := len(history.loadSummaries(ledger.log, 2)); count != expectedCount {
+		if count := len(history.loadSummaries(ledger.log, 2, false)); count != expectedCount {
 			t.Errorf("request %d covers %d rounds, expected %d", expectedCount, count, expectedCount)
 		}
 	}

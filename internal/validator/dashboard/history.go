@@ -106,6 +106,8 @@ type roundSummary struct {
 type history struct {
 	mutex     sync.Mutex
 	summaries map[uint64]*roundSummary
+
+	unpublished, uncredited seriesCounter
 }
 
 func (history *history) summarizeRounds(inspection *core.Inspection) recentRounds {
@@ -119,7 +121,7 @@ func (history *history) summarizeRounds(inspection *core.Inspection) recentRound
 	for _, hospital := range inspection.Membership.Hospitals {
 		getCredit(hospital.Name)
 	}
-	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1)
+	summaries := history.loadSummaries(inspection.Log, inspection.Status.Round-1, inspection.Status.IsLightGateway)
 	findings := []finding{}
 	for _, hospital := range inspection.GuiltyHospitals {
 		findings = append(findings, finding{inspection.Status.Round - 1, hospital})
@@ -156,7 +158,12 @@ func listNextModels(inspection *core.Inspection, summaries []*roundSummary) (dig
 	if count := len(inspection.Models); count > 0 {
 		modelsByStudy[inspection.Membership.GetID()] = inspection.Models[count-1].Digest
 	}
+	nextRound := inspection.Status.Round
 	for _, summary := range summaries {
+		if summary.result.Round+1 != nextRound {
+			clear(modelsByStudy) // A round in the gap may have changed a model.
+		}
+		nextRound = summary.result.Round
 		digest, isKnown := modelsByStudy[summary.result.Study]
 		if !isKnown {
 			digest = summary.result.ModelDigest
@@ -167,21 +174,24 @@ func listNextModels(inspection *core.Inspection, summaries []*roundSummary) (dig
 	return digests
 }
 
-// loadSummaries returns the summaries from lastRound backwards, up to a gap in the log or either limit.
-func (history *history) loadSummaries(log core.LogReader, lastRound uint64) (summaries []*roundSummary) {
+// loadSummaries returns the summaries from lastRound backwards, up to either limit or a gap in the log. skipsGaps is for
+// a light gateway, which reads each result after its round, and none of a study that its hospital has not joined.
+func (history *history) loadSummaries(log core.LogReader, lastRound uint64, skipsGaps bool) (summaries []*roundSummary) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	retained, readCount := map[uint64]*roundSummary{}, 0
-	for round := lastRound; round > 0 && len(summaries) < historyRoundCount; round-- {
+	for round := lastRound; round > 0 && lastRound-round < historyRoundCount; round-- {
 		summary := history.summaries[round]
 		if summary == nil && readCount < maxEntriesPerRequest {
 			_, entries := log.ListRound(round)
 			summary, readCount = summarizeRound(entries), readCount+len(entries)
 		}
-		if summary == nil {
+		if summary != nil {
+			retained[round] = summary
+			summaries = append(summaries, summary)
+		} else if !skipsGaps {
 			break
 		}
-		retained[round], summaries = summary, append(summaries, summary)
 	}
 	history.summaries = retained
 	return summaries

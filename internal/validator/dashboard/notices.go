@@ -56,7 +56,7 @@ func (handler *handler) newObservation(inspection *core.Inspection) *observation
 		Inspection: inspection, recentRounds: handler.history.summarizeRounds(inspection),
 		own: summarizeOwnHospital(inspection),
 	}
-	observed.studies = listStudies(inspection, observed.Results)
+	observed.studies = handler.history.listStudies(inspection, observed.Results)
 	if availableBytes, totalBytes, err := store.MeasureSpace(handler.DataDirectory); err == nil {
 		observed.availableDiskBytes = availableBytes
 		observed.totalDiskBytes = totalBytes

@@ -101,21 +101,26 @@ func isUnpublished(result roundResult) bool { return result.Outcome != auditlog.
 
 func (notices *noticeList) addEndedRounds(study *studyObservation) {
 	results := study.listTrainingResults()
-	if study.State != governance.StudyActive || len(results) == 0 {
+	if study.State != governance.StudyActive {
+		return
+	}
+	if study.UnpublishedCount > 1 {
+		notices.addNotice(severityCritical, "Rounds aborting",
+			"the last %d rounds aborted or failed, so the model does not change.", study.UnpublishedCount)
+	}
+	if len(results) == 0 {
 		return
 	}
 	last := results[len(results)-1]
 	unchangedCount := countLatest(results, func(result roundResult) bool {
 		return isUnpublished(result) || result.IsSkipped
 	})
-	switch unpublishedCount := countLatest(results, isUnpublished); {
-	case unpublishedCount > 1:
-		notices.addNotice(severityCritical, "Rounds aborting",
-			"the last %d rounds aborted or failed, so the model does not change.", unpublishedCount)
+	switch {
+	case study.UnpublishedCount > 1:
 	case unchangedCount > 1:
 		notices.addNotice(severityCritical, "Model unchanged",
 			"none of the last %d rounds has changed the model.", unchangedCount)
-	case unpublishedCount == 1:
+	case study.UnpublishedCount == 1:
 		notices.addNotice(severityWarning, "Round "+last.Outcome, "round %d did not change the model.", last.Round)
 	case last.AggregateNorm > last.NormBudget && last.NormBudget != 0 && !last.IsSkipped:
 		notices.addNotice(severityWarning, "Over budget",

@@ -34,8 +34,8 @@ type studyObservation struct {
 	obstacle string
 }
 
-// listStudies returns all studies or, at a light gateway, only that of the round in progress.
-func listStudies(inspection *core.Inspection, results []roundResult) (studies []*studyObservation) {
+// listStudies returns all studies or, at a light gateway, those that the hospital has joined and that have not ended.
+func (history *history) listStudies(inspection *core.Inspection, results []roundResult) (studies []*studyObservation) {
 	status := inspection.Status
 	addStudy := func(summary governance.StudySummary, members *membership.Membership, best protocol.EvaluationSummary) {
 		study := &studyObservation{
@@ -43,39 +43,65 @@ func listStudies(inspection *core.Inspection, results []roundResult) (studies []
 			results: slices.DeleteFunc(slices.Clone(results), func(result roundResult) bool {
 				return result.Study != summary.ID
 			}),
+			obstacle: members.DescribePrivacyObstacle(status.Hospital),
 		}
-		study.UnpublishedCount = countLatest(study.listTrainingResults(), isUnpublished)
-		study.UncreditedCount = countUncreditedRounds(inspection, summary.ID)
+		var outcomes []seriesRound
+		for _, result := range study.listTrainingResults() {
+			outcomes = append(outcomes, seriesRound{result.Round, isUnpublished(result)})
+		}
+		study.UnpublishedCount = history.unpublished.countSeries(study.ID, status.Round, outcomes)
+		study.UncreditedCount = history.uncredited.countSeries(study.ID, status.Round, listCredits(inspection, study.ID))
 		studies = append(studies, study)
 	}
-	if inspection.Snapshot == nil || len(inspection.Membership.Studies) == 0 {
+	if inspection.Snapshot != nil && len(inspection.Membership.Studies) > 0 {
+		for _, view := range inspection.Snapshot.ListStudies() {
+			addStudy(view.Summarize(status.Hospital), view.Membership, view.Evaluation)
+		}
+		return studies
+	}
+	for _, task := range inspection.Tasks {
+		members := *inspection.Membership
+		members.Study = task.GetMembership().Study
+		addStudy(summarizeTask(task, &members, status.Hospital), &members, task.Evaluation)
+	}
+	isOpen := func(task *protocol.Opening) bool { return task.GetStudyID() == inspection.Membership.GetID() }
+	if !slices.ContainsFunc(inspection.Tasks, isOpen) {
 		summary := governance.NewStudySummary(inspection.Membership, status.Hospital)
 		summary.Budget = status.PrivacyBudget
 		summary.Uncharged = status.Uncharged
 		addStudy(summary, inspection.Membership, inspection.Evaluation)
-		studies[0].obstacle = status.PrivacyObstacle
-		return studies
-	}
-	for index, view := range inspection.Snapshot.ListStudies() {
-		addStudy(view.Summarize(status.Hospital), view.Membership, view.Evaluation)
-		studies[index].obstacle = view.Membership.DescribePrivacyObstacle(status.Hospital)
+		studies[len(studies)-1].obstacle = status.PrivacyObstacle
 	}
 	return studies
 }
 
-// countUncreditedRounds stops at a round in which the hospital had no eligible workstation.
-func countUncreditedRounds(inspection *core.Inspection, id membership.StudyID) int {
-	rounds := slices.DeleteFunc(slices.Clone(inspection.EndedRounds), func(ended statistics.Participation) bool {
-		return ended.Study != id || ended.Outcome != auditlog.OutcomePublished
-	})
-	return countLatest(rounds, func(ended statistics.Participation) bool {
+// summarizeTask describes the study of members. A task has no count of releases, so that of its model is a lower bound.
+func summarizeTask(task *protocol.Opening, members *membership.Membership, hospital string) governance.StudySummary {
+	summary := governance.NewStudySummary(members, hospital)
+	summary.ReleaseCount = task.AppliedRoundCount
+	summary.Budget = task.Settings.GetBudget(task.SpentRho)
+	summary.Uncharged = task.Uncharged
+	if summary.State == governance.StudyActive && task.Task == 0 {
+		summary.State = governance.StudyWaiting
+	}
+	return summary
+}
+
+// listCredits marks each published round of study id in which the hospital had an eligible workstation, but no credit.
+func listCredits(inspection *core.Inspection, id membership.StudyID) (rounds []seriesRound) {
+	hospital := inspection.Status.Hospital
+	for _, ended := range inspection.EndedRounds {
+		if ended.Study != id || ended.Outcome != auditlog.OutcomePublished {
+			continue
+		}
 		isEligible := false
 		for index, workstation := range inspection.Membership.Workstations {
-			isOwn := workstation.Hospital == inspection.Status.Hospital
+			isOwn := workstation.Hospital == hospital
 			isEligible = isEligible || isOwn && ended.GetState(index) != statistics.StateNotEnrolled
 		}
-		return isEligible && ended.SampleCounts[inspection.Status.Hospital] == 0
-	})
+		rounds = append(rounds, seriesRound{ended.Round, isEligible && ended.SampleCounts[hospital] == 0})
+	}
+	return rounds
 }
 
 // listTrainingResults omits idle and repeated rounds, which neither extend nor end a series.

@@ -84,6 +84,26 @@ func TestMetricsFollowEachStudyAcrossTheOthersRounds(t *testing.T) {
 		"fedledger_consecutive_unpublished_rounds 0", "fedledger_paused 0", "fedledger_privacy_remaining_rounds +Inf")
 }
 
+// An aborting study backs off for up to an hour, in which the other studies' rounds fill the history.
+func TestSeriesOfAStudyOutlastTheHistory(t *testing.T) {
+	ledger := newStudiesLedger(t)
+	ledger.study = 0
+	for range 3 {
+		ledger.requireMetrics(t,
+			`fedledger_study_unpublished_rounds{study="lung"} 3`, `fedledger_study_uncredited_rounds{study="liver"} 3`)
+		for range historyRoundCount - 2 {
+			ledger.endRound(auditlog.OutcomePublished, 0)
+		}
+		ledger.endedRounds = ledger.endedRounds[len(ledger.endedRounds)-historyRoundCount:]
+	}
+	ledger.study = 1
+	ledger.endRound(auditlog.OutcomeAborted)
+	ledger.study = 2
+	ledger.endRound(auditlog.OutcomePublished, 0)
+	ledger.requireMetrics(t,
+		`fedledger_study_unpublished_rounds{study="lung"} 4`, `fedledger_study_uncredited_rounds{study="liver"} 0`)
+}
+
 func TestStudyMetricsCoverAlertRulesAndManual(t *testing.T) {
 	pattern := regexp.MustCompile(`fedledger_study_[a-z_]+`)
 	_, metrics := newStudiesLedger(t).sendRequest(t, http.MethodGet, "", "/metrics")
@@ -128,7 +148,7 @@ func TestBudgetWarningPrecedesTheEndOfTheWorkstationsBudgets(t *testing.T) {
 		ledger.requireMetrics(t, fmt.Sprint("fedledger_privacy_remaining_rounds ", remainingCount))
 		var notices noticeList
 		inspection := &core.Inspection{Status: &ledger.status, Membership: &ledger.members}
-		notices.addPrivacy(listStudies(inspection, nil)[0])
+		notices.addPrivacy(new(history).listStudies(inspection, nil)[0])
 		expected := fmt.Sprintf("30 rounds remain, but only %d for a workstation that has uploaded to each aborted "+
 			"round. Releases without noise since protocol 5: 7.", remainingCount)
 		if !strings.HasSuffix(notices[0].Text, expected) || fmt.Sprint(notices[0].Severity) != expectedSeverity {
