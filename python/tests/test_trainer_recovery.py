@@ -3,13 +3,18 @@
 import json
 import signal
 import sys
+import threading
+import time
 from contextlib import ExitStack
 from pathlib import Path
+from types import FrameType
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 import fedledger
+from fedledger import _runner
 from founded_consortium import found_consortium, start_process
 
 TRAINER_SCRIPT = """
@@ -111,3 +116,43 @@ def test_requested_exit_ends_the_trainer(tmp_path: Path) -> None:
             trainers.append(stack.enter_context(start_process(*command)))
         for trainer, statements in zip(trainers, cases, strict=True):
             assert trainer.wait(timeout=120) == expected_statuses[statements]
+
+
+@pytest.mark.parametrize("function_name", ["set", "error"])
+def test_signal_handler_may_raise_in_a_cleanup(function_name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The handler raises in the `Event.set` that ends a run, or in the `Logger.error` of its previous error."""
+    trained_rounds: list[int] = []
+    errors = [RuntimeError("a loader worker has died")] if function_name == "error" else []
+
+    def fetch_task(_: Path, after_round: int, __: float) -> tuple[Mock, bool]:
+        if errors:
+            raise errors.pop()
+        round_number = max([after_round, *trained_rounds]) + 1
+        return Mock(round_number=round_number, deadline=time.time() + 600, _is_sent=False), round_number == 2
+
+    def train(task: fedledger.Task) -> None:
+        task._is_sent = True
+        trained_rounds.append(task.round_number)
+
+    def wait_for_round_end(_: Path, round_number: int) -> None:
+        while round_number not in trained_rounds:
+            time.sleep(0.01)
+
+    def raise_in_call(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and frame.f_code.co_name == function_name:
+            raise RuntimeError("a loader worker has died")  # Python then removes this profile function.
+
+    monkeypatch.setattr(_runner, "fetch_task", fetch_task)
+    monkeypatch.setattr(_runner, "wait_for_round_end", wait_for_round_end)
+    other_threads = threading.enumerate()
+    sys.setprofile(raise_in_call)
+    try:
+        fedledger.run_trainer(train, "unused", restart_timeout=None)
+        assert sys.getprofile() is None
+    finally:
+        sys.setprofile(None)
+    assert trained_rounds == [1, 2]
+    # A watcher that outlives its run would restart the process in a later one.
+    for watcher in set(threading.enumerate()) - set(other_threads):
+        watcher.join(timeout=30)
+        assert not watcher.is_alive()

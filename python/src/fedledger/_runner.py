@@ -64,17 +64,23 @@ def run_trainer(
     with watch_stop_signals() as stop_signals:
         runner = _Runner(train, socket_path, restart_timeout, stop_signals)
         is_last = False
+        handler_error = None
         while not is_last:
+            # PyTorch's handler of SIGCHLD raises RuntimeError in the main thread whenever a loader's worker dies. That
+            # can happen in any call or at the end of an iteration, so the logging and the loop are inside this block.
             try:
-                task, is_last = fetch_task(socket_path, runner.after_round, connect_timeout)
-                runner.run_task(task, is_last)
+                if handler_error is not None:
+                    _LOGGER.error("a signal handler failed between two runs", exc_info=handler_error)
+                    handler_error = None
+                while not is_last:
+                    task, is_last = fetch_task(socket_path, runner.after_round, connect_timeout)
+                    runner.run_task(task, is_last)
             except StudyEndedError:
                 return
             except AgentError:
                 raise
-            except RuntimeError:
-                # PyTorch's handler of SIGCHLD raises this in the main thread whenever a loader's worker dies.
-                _LOGGER.exception("a signal handler failed between two runs")
+            except RuntimeError as error:
+                handler_error = error
                 runner.may_be_damaged = True
 
 
@@ -94,10 +100,12 @@ class _Runner:
         self.after_round = task.round_number
         self.stop_signals.run_number += 1
         reason = "train returned without calling task.send"
+        run = _Run(task, is_last, self.socket_path, self.restart_timeout)
         try:
-            _Run(task, is_last, self.socket_path, self.restart_timeout).call_trainer(self.train)
+            run.call_trainer(self.train)
             self.may_be_damaged = False
         except BaseException as error:
+            run.finished.set()  # A signal handler may have raised in the first call.
             causes = _flatten_exception(error)
             if any(_is_exit_requested(cause, task, self.stop_signals) for cause in causes):
                 raise
