@@ -57,7 +57,8 @@ func newModelHistoryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "history", Short: "Plot the aggregated metrics of the global models", Args: cobra.NoArgs,
 		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.\n" +
-			"The figure after ± is two standard deviations of the value's rounding error.",
+			"The figure after ± is two standard deviations of the value's rounding error.\n" +
+			"It excludes the random change of the weights in a round in which a workstation has not reported.",
 	}
 	roundCount := command.Flags().Uint64("last", 144, "the number of the study's ended rounds to read; 0 for all")
 	afterRound := command.Flags().Uint64("after-round", 0, "instead of --last: read all rounds after this one")

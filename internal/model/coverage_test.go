@@ -1,9 +1,12 @@
 package model
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tavora.example/fedledger/internal/testing/knownissue"
@@ -21,6 +24,67 @@ func TestAveragedAggregatesDoNotNameTheWorkstationWithoutAReport(t *testing.T) {
 	knownissue.ExpectFailure(t, "the mean coverage of many rounds names the workstation", func() error {
 		return checkMissingReportIsHidden(24, 50, countCoverageVotes)
 	})
+}
+
+// A round shows whether all its workstations have reported, and its log entries name the absent ones.
+func TestAbsenceDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
+	reports := []string{"0.9", "nan", "0.9", "0.9", "0.9"}
+	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
+	encoding := newDefaultEncoding()
+	encoding.MemberCount = len(reports)
+	encoding.Metrics = testMetrics[:1]
+	isExactWithout := func(absentIndex int) bool {
+		present := slices.Delete(slices.Clone(reports), absentIndex, absentIndex+1)
+		return aggregateReports(manifest, global, encoding, present, rand.NewChaCha8([32]byte{}))[0].Exact != Tally{}
+	}
+	knownissue.ExpectFailure(t, "one round without the workstation names it", func() error {
+		if isExactWithout(1) != isExactWithout(0) {
+			return errors.New("the exact tally is valid only if the workstation without a report is absent")
+		}
+		return nil
+	})
+}
+
+func TestStatedErrorCoversTheMeanWithoutAReport(t *testing.T) {
+	const trialCount = 40
+	reports := []string{"0.7", "0.8", "0.9", "nan"}
+	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
+	encoding := newDefaultEncoding()
+	encoding.MemberCount = len(reports)
+	encoding.Metrics = []Metric{{"accuracy", 0, 1}}
+	weights := slices.Repeat([]Weight{{1, 4, 0}}, len(reports))
+	source := rand.NewChaCha8([32]byte{})
+	coveredCount := 0
+	for range trialCount {
+		sums := aggregateReports(manifest, global, encoding, reports, source)
+		mean := encoding.DecodeMetrics(sums, Weight{4, 4, 0})[0]
+		if math.Abs(mean.Score-0.8) <= 2*encoding.GetMeanDeviation(weights, mean.Coverage) {
+			coveredCount++
+		}
+	}
+	knownissue.ExpectFailure(t, "the stated error excludes the random weights", func() error {
+		if coveredCount < trialCount*8/10 {
+			return fmt.Errorf("coveredCount=%d of %d, expected 95%%", coveredCount, trialCount)
+		}
+		return nil
+	})
+}
+
+// aggregateReports sums one update for each of reports, with equal weights.
+func aggregateReports(
+	manifest *Manifest, global []byte, encoding Encoding, reports []string, source io.Reader,
+) MetricSums {
+	update := make([]int32, manifest.GetUpdateLength(encoding.Metrics))
+	aggregate := make([]int32, len(update))
+	weight := Weight{1, uint64(encoding.MemberCount), 0}
+	for _, report := range reports {
+		trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
+		requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
+		for position, value := range update {
+			aggregate[position] += value
+		}
+	}
+	return SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
 }
 
 // voteCounter reads the weight of the reports from the coordinates of one metric.
