@@ -43,8 +43,8 @@ const (
 	ROCTable       = "ROC curve"
 )
 
-// Compute answers definition from file, the model that its round has released. With suppressesSmallCells, no count
-// below the definition's MinCellSize follows from the answer to an exact query.
+// Compute answers definition from file, the model that its round has released. With suppressesSmallCells, the
+// answer to an exact query shows no positive count below the definition's MinCellSize.
 func Compute(definition *query.Definition, file []byte, suppressesSmallCells bool) (*Answer, error) {
 	totals, err := readTotals(definition, file)
 	if err != nil {

@@ -308,6 +308,29 @@ func TestExportAndAllOtherRowsFitSeveralSmallCells(t *testing.T) {
 	}
 }
 
+// These are the limits that docs/queries.md states for the suppression.
+func TestEdgesOfBandsCanDetermineASmallCount(t *testing.T) {
+	const content = `questions = [{name = "total", kind = "count"}, {name = "each", kind = "count", by = ["x"]}]
+columns.x = {min = 0, max = 9, decimals = 0, bin_width = 1}
+`
+	export := func(counts ...int) string {
+		var rows []querytest.Row
+		for index, count := range counts {
+			rows = append(rows, slices.Repeat([]querytest.Row{{"x": fmt.Sprint(index)}}, count)...)
+		}
+		return string(answerExactly(content, rows, true).FormatCSV())
+	}
+	for name, otherCounts := range map[string][]int{
+		"408 known rows": {408}, "8 other suppressed cells": slices.Repeat([]int{1}, 8),
+	} {
+		for _, count := range []int{0, 2, 9} {
+			if export(append(otherCounts, count)...) == export(append(otherCounts, 1)...) {
+				t.Errorf("with %s, the counts 1 and %d have equal exports, expected different ones", name, count)
+			}
+		}
+	}
+}
+
 func TestBinsOfOneStepKeepTheMaximumApart(t *testing.T) {
 	values := indexValues(answerExactly(`questions = [
 	{kind = "histogram", columns = ["year"], quantiles = [0.9]},

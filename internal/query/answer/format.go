@@ -22,7 +22,7 @@ func (answer *Answer) describe() string {
 			"intervals cover it and the width of bins, but not sampling error.", answer.NoiseDeviation)
 	case answer.MinCellSize > 0:
 		return fmt.Sprintf("A count is below %[1]d. Such counts are suppressed, the others are bands of %[1]d, and "+
-			"all statistics are rounded, so that no difference gives a small cell back.", answer.MinCellSize)
+			"other statistics are rounded. The edges of bands can still narrow a small count down.", answer.MinCellSize)
 	}
 	return "The values are exact. An interval covers the width of bins."
 }

@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-// protection is the least positive count that a reader may learn, or 0 for any.
+// protection is the least positive count that an answer shows, or 0 for any.
 //
 // Blanking a small cell is not enough, because the totals and means of other questions give it back. So every count is
 // known only to its band, which is the same for all tables, and every other statistic either follows from bands or is
