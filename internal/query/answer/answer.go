@@ -73,6 +73,8 @@ type group struct {
 	tables  []tableTotals
 	isExact bool
 	output  *[]*Table
+	// noiseDeviation is that of one count.
+	noiseDeviation float64
 }
 
 var statisticsByKind = map[query.Kind]func(*group){
@@ -112,7 +114,7 @@ func (totals *totals) listGroups(questionIndex int) (groups []*group) {
 	for index, labels := range combinations {
 		group := &group{
 			question: question, columns: findColumns(definition, question.Columns), labels: labels,
-			isExact: !definition.IsDifferential,
+			isExact: !definition.IsDifferential, noiseDeviation: totals.noiseDeviation,
 		}
 		for tableIndex, table := range definition.Tables {
 			if table.Question == questionIndex {

@@ -523,6 +523,28 @@ columns = {days = {min = 0, max = 1500, decimals = 0, bin_width = 150}, died.cat
 	}
 }
 
+// Near the noise, the standard error is shown only if noise has raised the number at risk, so an upper bound is too low.
+func TestNoisyStandardErrorHasNoUpperBoundNearTheNoise(t *testing.T) {
+	definition := querytest.Parse(querytest.Differential + `columns.died.categories = [0, 1]
+columns.days = {min = 0, max = 1500, decimals = 0, bin_width = 150}
+questions = [{kind = "survival", columns = ["days", "died"], positive = 1}]
+`)
+	// The number at risk after the first bin has a noise of 105, and is about 3.5 or 7 times that.
+	for rowCount, expected := range map[int]bool{480: false, 960: true} {
+		sums := querytest.ComputeSums(definition, drawRows(1, rowCount))
+		result := querytest.NewNoisyResult(definition, sums, 24, rand.New(zeroSource{}))
+		answer := querytest.RequireValue(Compute(definition, result, true))
+		if actual := indexValues(answer)["survival curve/0/standard_error"]; IsKnown(actual.High) != expected {
+			t.Errorf("%d rows give %v, expected an upper bound: %t", rowCount, actual, expected)
+		}
+	}
+}
+
+// zeroSource makes normal noise zero.
+type zeroSource struct{}
+
+func (zeroSource) Uint64() uint64 { return 0 }
+
 func TestMedianOfAnUndefinedCurveHasOnlyALowerBound(t *testing.T) {
 	definition := querytest.Parse(querytest.Differential + survivalQuery)
 	sums := querytest.ComputeSums(definition, []querytest.Row{{"arm": "A", "days": "0", "died": "1"}})

@@ -10,6 +10,10 @@ import (
 	"tavora.example/fedledger/internal/query"
 )
 
+// minRiskDeviationCount leaves a standard error without an upper bound if its divisor is within 4.5 deviations of
+// zero, of which the interval adds 2.
+const minRiskDeviationCount = 2.5
+
 // survivalPoint is the state of a Kaplan-Meier curve in one bin. survival and standardError apply from its end.
 type survivalPoint struct {
 	atRisk, eventCount, censoredCount, survival, standardError float64
@@ -53,8 +57,11 @@ func (group *group) addSurvival() {
 			survival.Low = min(survival.Low, lowestEstimate)
 		}
 		standardError := newValue(point.standardError)
-		if math.IsNaN(point.standardError) {
-			standardError.High = math.Inf(1) // The true number at risk may be far below that of any other replicate.
+		// A point near the noise is shown only if that has raised its number at risk, so the true number may be far
+		// below that of any replicate.
+		riskDeviation := group.noiseDeviation * math.Sqrt(float64(2*(len(events)-index)-1))
+		if math.IsNaN(point.standardError) || point.atRisk-point.eventCount < minRiskDeviationCount*riskDeviation {
+			standardError.High = math.Inf(1)
 		}
 		if !group.isExact || point.eventCount+point.censoredCount > 0 && !group.isSmall(curve[0].atRisk) {
 			addPoint([]string{query.FormatNumber(group.columns[0].GetEdge(index))}, showStep(point.atRisk, 2),
