@@ -118,6 +118,17 @@ func (cluster *queryCluster) runCommands(first, end int, arguments ...string) er
 	return commands.Wait()
 }
 
+// applyChange has a quorum approve the proposal with arguments, and waits until all hospitals have applied it.
+func (cluster *queryCluster) applyChange(hospitalCount int, arguments ...string) {
+	var proposal struct{ ID json.Number }
+	arguments = slices.Concat([]string{"governance", "propose"}, arguments, []string{"--json"})
+	output, err := cluster.runCommand(0, arguments...)
+	querytest.RequireValue(0, json.Unmarshal(querytest.RequireValue(output, err), &proposal))
+	id := proposal.ID.String()
+	querytest.RequireValue(0, cluster.runCommands(1, identity.GetQuorum(hospitalCount), "governance", "approve", id))
+	querytest.RequireValue(0, cluster.runCommands(0, hospitalCount, "governance", "show", id, "--wait"))
+}
+
 // submitSums sends the file at path to the query of config, and returns the time at which its upload began.
 func submitSums(
 	ctx context.Context, config workstation.Config, path string,
@@ -160,6 +171,8 @@ func submitSums(
 func BenchmarkQuery(b *testing.B) {
 	const hospitalCount, hospitalSize, meanRowCount = 60, 40, 1250
 	cluster := startQueryCluster(b, hospitalCount, hospitalSize)
+	// Depending on the time of day, the empty rounds of study 0 would otherwise precede the query until it is due.
+	cluster.applyChange(hospitalCount, "pause")
 	genesis := querytest.RequireValue(workstation.ParseGenesis(
 		querytest.RequireValue(os.ReadFile(cluster.GetGenesisPath()))))
 	content := querytest.Exact + "training_time = '5m'\n" + querytest.AllKinds
@@ -175,13 +188,7 @@ func BenchmarkQuery(b *testing.B) {
 		name := fmt.Sprint("cohort-", iteration)
 		path := filepath.Join(cluster.Directory, "query.toml")
 		querytest.RequireValue(0, os.WriteFile(path, fmt.Appendf(nil, "name = %q\n%s", name, content), 0o600))
-		var proposal struct{ ID json.Number }
-		querytest.RequireValue(0, json.Unmarshal(
-			querytest.RequireValue(cluster.runCommand(0, "governance", "propose", "query", path, "--json")), &proposal))
-		id := proposal.ID.String()
-		querytest.RequireValue(0, cluster.runCommands(1, identity.GetQuorum(hospitalCount),
-			"governance", "approve", id))
-		querytest.RequireValue(0, cluster.runCommands(0, hospitalCount, "governance", "show", id, "--wait"))
+		cluster.applyChange(hospitalCount, "query", path)
 		querytest.RequireValue(0, cluster.runCommands(0, hospitalCount, "study", "join", name, "--wait"))
 
 		var mutex sync.Mutex
