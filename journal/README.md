@@ -211,6 +211,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | Entry | Superseded |
 |---|---|
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
+| [A lead's rejected change printed success](bug-rejected-lead-change-printed-success.md) | |
+| [A study's alerts flapped, and `doctor` called an aborting study active](bug-study-alerts-flapped.md) | |
 | [An absent record of releases counted as no release](bug-absent-release-record.md) | |
 | [`governance approve` waited in silence for a model that no validator had](bug-approval-waits-for-missing-model.md) | |
 | [A repair resumed 2 s late after a partition of under 5 s](bug-backoff-in-a-short-partition.md) | |

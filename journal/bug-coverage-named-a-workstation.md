@@ -27,3 +27,14 @@ The best model and the alert use the unrounded coverage.
 | Four times the noise, near the most that keeps a weight positive | Measured. One round gives 32 of 200, where a blind guess gives 25, but 200 rounds still give 51 of 80 |
 | One fixed factor for each workstation | On paper. A round from which a workstation is absent shows whether it had reported |
 | A count of the reports instead of their weight | On paper. It has the same leak, biases the weighted mean, and can publish a mean that one heavy report dominates |
+| Publish a metric only if all have reported | On paper. It ends the averaging, but one site then silences the metric, and the next paragraph still applies |
+| Send the last published mean in place of a report | On paper. Nobody could see a missing report, but a model whose loss is NaN everywhere would keep its last score for good |
+| A fixed random fifth of the workstations never report | On paper. It makes a missing report deniable, but drops those sites from every mean, and leaves a small consortium below the coverage |
+
+Averaging is not the only way. The exact tally is valid only if all credited workstations have reported, so the first round that the silent one misses names it
+(`model.TestAbsenceDoesNotNameTheWorkstationWithoutAReport`, expected to fail). So does any rule that tells whether all have reported, and a rule that does not cannot
+tell a mean from a substitute. No rule was therefore changed.
+
+**The stated error.** `noise` covers the rounding, but not the random weights. With one missing report and scores from 0.7 to 0.9, it held the reporters' exact mean in 8%, 11% and 45% of
+400 rounds with 4, 8 and 60 workstations, and in all of them with every report. With 4, the error's deviation was 0.30% of the range, for a stated 0.011%
+(`model.TestStatedErrorCoversTheMeanWithoutAReport`, expected to fail). A bound without the scores' spread would be about 2.5% by calculation, and would tell each reader of the log which rounds lack a report.

@@ -51,7 +51,19 @@ divisor. All figures have a deviation of 24. The first three rows count interval
 With the wider interval alone, the standard error of arms of 5 and 25 patients held in 3 of 8 cases, hence the missing upper bound. The unbiased scores alone rejected 1 of 200
 true null hypotheses for two equal arms. Differences of replicates with opposite noise remove part of the overstated variance, and give 2 of 200, so the test stays conservative.
 The other statistics were checked with 10 to 1,500 rows in 60 releases each. In 1,200 releases each of 10, 50 and 100 rows, the shown means, variances, Dice scores and shares
-of a confusion matrix had a coverage of at least 0.947. One count, the total of that matrix, had 0.925 at every size. The likely cause is the error of 999 replicates with fixed seeds.
+of a confusion matrix had a coverage of at least 0.947. One count, the total of that matrix, had 0.925 at every size. The cause was the error of 999 replicates with fixed seeds.
+
+### Coverage of each statistic
+
+Averages over a kind had hidden single statistics, so each was counted alone, in 400 releases of all nine kinds with 30, 150, 500, 2,000 and 20,000 rows. The lowest were repeated with more releases.
+
+| Statistic | Before | After | Change |
+|---|---|---|---|
+| The total of a confusion matrix | 0.937, computed from the intervals' offsets | 0.948 and 0.951, in 8,000 releases each | The replicates' seeds follow from the release. Their error then averages out, and readers still agree |
+| Greenwood's standard error, 250 rows | 2,948 of 3,181, with the new seeds | 3,163 of 3,181 | No upper bound within 4.5 deviations of the noise. Between 3 and 4 no replicate is undefined, but showing the point still selects the noise |
+
+The log-rank test keeps its fixed seeds. In seven designs of 2,000 releases, it rejected 1.3% to 4.8% of true null hypotheses at 5%. Seeds from the release gave 1.4% to 5.3%,
+and 1 of 200 in the test that expects at least 2.
 
 ## Small cells
 
@@ -69,6 +81,7 @@ A second model reproduced those 9. Both versions keep the other 400 rows fixed, 
 only 3 or 4 patients aged 67 to 74 fit. Any deterministic rounding has such edges. The test now also models a reader of the export alone, by searching for other rows with the same export.
 In all 40 cohorts, 2 and 4 patients fit, and so does the age 60 or 80. A draft required both ages, and one cohort failed it: its three variances lie near edges, and the width of
 an interval bounds one of them further, which by a rough calculation excludes 80. So an export can bound a small group's distance from the mean.
+It can even determine a count, at the edge of a band (`answer.TestEdgesOfBandsCanDetermineASmallCount`). The export's note had denied that.
 
 A survival curve computed from banded counts was wrong twice. Bands rounded down gave a curve up to 0.12 too high, and curves from the bands' limits did not bound the true one.
 The export now rounds the true curve. Its steps grow as the number at risk falls, which let it rise from 0.2 to 0.3, so each estimate is limited to the earlier ones.
@@ -87,3 +100,6 @@ All are from one shared machine with 32 cores, at load averages of 200 to 420.
 
 The target of 10 s was met in one of the two runs. A run of three queries on one ledger timed out: on a ledger whose study 0 is idle, a query can wait for its whole `training_time`,
 although all its workstations are ready. No run had an idle machine.
+
+That wait depends on the time of day: study 0 gets the round if its `round_period` makes it due before the query. With a period of 2 minutes and 5 hospitals, the timeout
+repeated, because the benchmark's `training_time` equals the default `--timeout` of 5 minutes. The schedule is as documented, so the benchmark now pauses study 0.

@@ -52,7 +52,7 @@ Of 28 variants of `config.toml`, 20 gave the same studies and 8 an error with it
 
 - Agents pay for an aborted round and the ledger does not. After one such abort, a study with `--rounds 10` stayed at 9 releases, and needed `end-study`. `--set rounds=` leaves a reserve.
 - A rejection's reason is only in the log. In the state, 500 bytes for each hospital and proposal would be too large.
-- `doctor` calls a study whose rounds abort `active`. The metric and its alert report that.
+- `doctor` calls a study whose rounds abort `active`. The metric and its alert report that. It was [fixed later](bug-study-alerts-flapped.md).
 - `demo --set` splits at commas, but `propose study --set` and `--configuration` do not. The first fails with its cause, and the proposal prints the second as one quoted value.
 
 One wrong guess: six dropouts after the loss of the quorum looked like a bug. Those agents had been restarted after their check-ins were finalized.
