@@ -523,7 +523,7 @@ columns = {days = {min = 0, max = 1500, decimals = 0, bin_width = 150}, died.cat
 	}
 }
 
-// Near the noise, the standard error is shown only if noise has raised the number at risk, so an upper bound is too low.
+// Near the noise, a standard error is shown only if that has raised the number at risk, so an upper bound is too low.
 func TestNoisyStandardErrorHasNoUpperBoundNearTheNoise(t *testing.T) {
 	definition := querytest.Parse(querytest.Differential + `columns.died.categories = [0, 1]
 columns.days = {min = 0, max = 1500, decimals = 0, bin_width = 150}

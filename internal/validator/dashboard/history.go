@@ -174,9 +174,11 @@ func listNextModels(inspection *core.Inspection, summaries []*roundSummary) (dig
 	return digests
 }
 
-// loadSummaries returns the summaries from lastRound backwards, up to either limit or a gap in the log. skipsGaps is for
-// a light gateway, which reads each result after its round, and none of a study that its hospital has not joined.
-func (history *history) loadSummaries(log core.LogReader, lastRound uint64, skipsGaps bool) (summaries []*roundSummary) {
+// loadSummaries returns the summaries from lastRound backwards, up to either limit or a gap in the log. skipsGaps is
+// for a light gateway, which reads each result after its round, and none of a study that its hospital has not joined.
+func (history *history) loadSummaries(
+	log core.LogReader, lastRound uint64, skipsGaps bool,
+) (summaries []*roundSummary) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	retained, readCount := map[uint64]*roundSummary{}, 0

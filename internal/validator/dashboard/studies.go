@@ -50,7 +50,8 @@ func (history *history) listStudies(inspection *core.Inspection, results []round
 			outcomes = append(outcomes, seriesRound{result.Round, isUnpublished(result)})
 		}
 		study.UnpublishedCount = history.unpublished.countSeries(study.ID, status.Round, outcomes)
-		study.UncreditedCount = history.uncredited.countSeries(study.ID, status.Round, listCredits(inspection, study.ID))
+		credits := listCredits(inspection, study.ID)
+		study.UncreditedCount = history.uncredited.countSeries(study.ID, status.Round, credits)
 		studies = append(studies, study)
 	}
 	if inspection.Snapshot != nil && len(inspection.Membership.Studies) > 0 {
