@@ -191,16 +191,22 @@ func (attempt *Attempt) Finish(now time.Time, verdict Verdict) {
 	if !attempt.isOpen() {
 		return
 	}
-	machine := attempt.operation.machine
 	if verdict != VerdictSucceeded {
-		machine.isBreakerOpen[attempt.Gateway] = verdict == VerdictSilent
+		attempt.setBreaker(verdict == VerdictSilent)
 		attempt.recordFailure(now)
 		return
 	}
 	for _, open := range attempt.operation.attempts {
-		machine.isBreakerOpen[open.Gateway] = open != attempt && !open.silentSince.IsZero()
+		open.setBreaker(open != attempt && !open.silentSince.IsZero())
 	}
-	machine.lastServing = attempt.Gateway
+	attempt.operation.machine.lastServing = attempt.Gateway
+}
+
+// setBreaker closes no circuit breaker for a download, because an own gateway answers one even if it is not ready.
+func (attempt *Attempt) setBreaker(isOpen bool) {
+	if isOpen || !attempt.operation.request.IsDownload {
+		attempt.operation.machine.isBreakerOpen[attempt.Gateway] = isOpen
+	}
 }
 
 func (operation *Operation) removeAttempt(attempt *Attempt) {

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,4 +18,22 @@ func TestBodyOfAModelGetsTheTimeOfTheApprovedLink(t *testing.T) {
 	download.RecordBodyStart(started.now, started.attempts[0])
 	started.runFor(4801 * time.Second)
 	started.requireSteps(t, "0@0s 1@1h20m10s")
+}
+
+func TestRequestAfterADownloadAvoidsAnIsolatedOwnGateway(t *testing.T) {
+	isolated := reply{delay: latency, verdict: VerdictIsolated}
+	for name, download := range map[string]reply{"failure": failure, "success": success} {
+		driver := newScriptedDriver(4)
+		driver.machine.isBreakerOpen[driver.order[0]] = true
+		driver.behaviors[0] = behavior{isolated, download}
+		driver.isDownload = true
+		if attempts := driver.runOperation(time.Minute).attempts; attempts[0] != "0@10ms" {
+			t.Fatalf("%s: the download has the attempts %v, expected the first at the own gateway", name, attempts)
+		}
+		driver.behaviors[0].attempt = noReply
+		driver.isDownload = false
+		if attempts := driver.runOperation(time.Minute).attempts; !slices.Equal(attempts, []string{"1@10ms"}) {
+			t.Errorf("%s: the next request has the attempts %v, expected only 1@10ms", name, attempts)
+		}
+	}
 }
