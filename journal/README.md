@@ -253,6 +253,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`socket.setdefaulttimeout` ended a trainer](bug-default-socket-timeout.md) | |
 | [A step of the wall clock postponed a checkpoint signature](bug-deferred-signature-wall-clock.md) | |
 | [The deletion of a linked share key left its target](bug-deletion-left-a-linked-share-key.md) | |
+| [A download closed the circuit breaker of an isolated validator](bug-download-closes-the-circuit-breaker.md) | |
+| [A study missed its first round after a halt](bug-study-misses-the-round-after-a-halt.md) | |
 | [Denials of two epochs halt a light gateway](bug-denials-of-two-epochs-halt-a-gateway.md) | |
 | [A validator that missed its departure kept its secrets if one former peer was gone](bug-departed-founder-needs-every-peer.md) | |
 | [An added validator that missed its departure kept its secrets if one peer was gone](bug-departed-newcomer-needs-every-peer.md) | |

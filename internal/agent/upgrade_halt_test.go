@@ -43,7 +43,7 @@ func TestResultOutlastsAHalt(t *testing.T) {
 	})
 }
 
-func TestAgentsOfAllStudiesReportAHalt(t *testing.T) {
+func TestAgentsOfAllStudiesReportAHaltAndMissNoRoundAfterIt(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newStudyCluster(t)
 		cluster.applyChange(governance.Change{Kind: governance.PauseTraining})
@@ -69,8 +69,17 @@ func TestAgentsOfAllStudiesReportAHalt(t *testing.T) {
 		}
 		cluster.endHalt()
 		for _, name := range names {
-			cluster.waitForCredits(0, name, creditCounts[name]+1)
+			credits := cluster.waitForCredits(0, name, creditCounts[name]+1)
 			cluster.waitForState(0, name, stateActive)
+			// The halted round belongs to one of the studies, and the other's round follows it.
+			lastRound := credits[creditCounts[name]-1].Round
+			for _, aborted := range cluster.listRecords(0, name, workstation.OutcomeRoundAborted) {
+				lastRound = max(lastRound, aborted.Round)
+			}
+			if next := credits[creditCounts[name]]; next.getStudyRoundBefore() != lastRound {
+				t.Errorf("study %q has no credit in round %d, expected one in its first round after %d",
+					name, next.getStudyRoundBefore(), lastRound)
+			}
 		}
 	})
 }

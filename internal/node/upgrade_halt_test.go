@@ -179,8 +179,15 @@ func TestHaltWaitsForAnInvestigationAndDefersLaterChanges(t *testing.T) {
 
 func TestHaltKeepsTheTasksAndPausesOfStudies(t *testing.T) {
 	t.Parallel()
+	for _, trainingTime := range []string{"0s", "1s"} {
+		t.Run(trainingTime, func(t *testing.T) { checkTasksAfterHalt(t, trainingTime) })
+	}
+}
+
+func checkTasksAfterHalt(t *testing.T, trainingTime string) {
 	cluster := newPausedCluster(t)
-	first, second := startStudy(cluster, "first", 5), startStudy(cluster, "second", 7)
+	first := startStudy(cluster, "first", 5, "training_time", trainingTime)
+	second := startStudy(cluster, "second", 7, "training_time", trainingTime)
 	cluster.RunRound(first...)
 	cluster.RunRound(second...)
 	before := cluster.GetSnapshot()
@@ -193,7 +200,15 @@ func TestHaltKeepsTheTasksAndPausesOfStudies(t *testing.T) {
 	for id := range membership.StudyID(3) {
 		expected, _ := before.GetStudy(id)
 		actual, _ := after.GetStudy(id)
-		if actual.Task.Digest != expected.Task.Digest || actual.ReleaseCount != expected.ReleaseCount ||
+		expectedDigest := expected.Task.Digest
+		if id != 0 && trainingTime == "0s" {
+			// Only the number changes, because the halt has ended the study's round and its trainers' runs.
+			task, err := wire.Decode[protocol.Opening](before.EncodeTask(id))
+			cluster.RequireNoError(err)
+			task.Task = actual.Schedule.PreviousRound + 1
+			expectedDigest = wire.HashBytes(wire.Encode(task))
+		}
+		if actual.Task.Digest != expectedDigest || actual.ReleaseCount != expected.ReleaseCount ||
 			actual.Schedule.Backoff != expected.Schedule.Backoff || actual.Membership.IsPaused != (id == 0) {
 			t.Errorf("study %d has %+v after the halt, expected the task and counts of %+v",
 				id, actual.StudyState, expected.StudyState)

@@ -63,7 +63,16 @@ func (state *State) scheduleStudy(view StudyView, isHalted bool) {
 			schedule.IdleRoundCount = 0
 		}
 	}
-	isTaskChanged := state.updateTask(view, isUsedUp, isHalted)
+	previousDigest := view.Task.Digest
+	state.updateTask(view, isUsedUp, isHalted)
+	isTaskChanged := view.Task.Digest != previousDigest
+	if isOwnRound && !isUsedUp && settings.TrainingTime == 0 {
+		// The trainers' runs have ended with the round, and they wait for a higher number. That alone ends no backoff.
+		state.updateTask(view, true, isHalted)
+	}
+	if view.Task.Digest != previousDigest {
+		state.logTask(view)
+	}
 	trainingDelay := view.Task.Due.GetRemaining(state.UnixMillis)
 	periodDelay := computePeriodDelay(settings, state.UnixMillis)
 	switch {

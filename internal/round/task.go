@@ -54,8 +54,8 @@ func (view StudyView) computeContentDigest(ledger wire.Digest) wire.Digest {
 	return wire.HashBytes(wire.Encode(opening))
 }
 
-// updateTask keeps the task of view unless it is used up or withdrawn, and logs any change of it.
-func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) (isChanged bool) {
+// updateTask keeps the task of view unless it is used up or withdrawn.
+func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) {
 	ledger := state.Domain.Ledger
 	task := view.Task
 	members := view.Membership
@@ -73,12 +73,11 @@ func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) (isChang
 	view.Task.IsHalted = isHalted && canTrain
 	view.Task.Digest = wire.HashBytes(wire.Encode(view.newTaskOpening(ledger)))
 	view.Task.EntryIndex = task.EntryIndex
-	if view.Task.Digest == task.Digest {
-		return false
-	}
+}
+
+func (state *State) logTask(view StudyView) {
 	view.Task.EntryIndex = state.appendEntry(auditlog.Task{
-		Header: state.newHeader(auditlog.TypeTask), Study: members.GetID(), Task: view.Task.Number,
+		Header: state.newHeader(auditlog.TypeTask), Study: view.Membership.GetID(), Task: view.Task.Number,
 		TaskDigest: view.Task.Digest, PreviousRound: view.Schedule.PreviousRound,
 	})
-	return true
 }
