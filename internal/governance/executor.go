@@ -139,7 +139,7 @@ func (executor *Executor) CheckAction(hospital identity.HospitalIndex, action *A
 	return err
 }
 
-// executeAction changes nothing if it fails. Repeating an action that succeeded changes nothing either.
+// executeAction changes nothing if it fails. Neither does the repetition of an action other than a lead's change.
 func (executor *Executor) executeAction(
 	hospital identity.HospitalIndex, action *Action,
 ) (proposalID uint64, entry any, err error) {

@@ -71,7 +71,9 @@ func NewClient(directory, address string) (*Client, error) {
 		}
 		// The running gateway holds a lock on the key directory.
 		lockDirectories := []string{directory, config.ResolvePath(directory, configuration.DataDirectory)}
-		client.member = &memberClient{key: key, lockDirectories: lockDirectories, gateway: gateway}
+		client.member = &memberClient{
+			key: key, lockDirectories: lockDirectories, gateway: gateway, fetchLeadDecision: client.fetchLeadDecision,
+		}
 	}
 	return client, nil
 }

@@ -21,6 +21,21 @@ func (client *Client) SubmitLeadChange(ctx context.Context, change *governance.C
 	if client.OnLeadChangeQueued != nil {
 		client.OnLeadChangeQueued(round)
 	}
+	switch decision, err := client.fetchLeadDecision(ctx, round, change); {
+	case err != nil:
+		return 0, err
+	case decision == nil:
+		return 0, fmt.Errorf("the log has no decision on the change at the end of round %d", round)
+	case decision.Outcome != auditlog.OutcomeApplied:
+		return 0, fmt.Errorf("the ledger rejected the change at the end of round %d: %s", round, decision.Reason)
+	}
+	return round, nil
+}
+
+// fetchLeadDecision waits for the end of round. It returns nil if the hospital's change was not queued in that round.
+func (client *Client) fetchLeadDecision(
+	ctx context.Context, round uint64, change *governance.Change,
+) (decision *auditlog.LeadChange, err error) {
 	var entries []*auditlog.LeadChange
 	err = client.WaitForRoundEnd(ctx, round)
 	if err == nil {
@@ -30,20 +45,16 @@ func (client *Client) SubmitLeadChange(ctx context.Context, change *governance.C
 		})
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w; the end of round %d applies or rejects the change, and 'fedledger study show' tells",
-			err, round)
+		return nil, fmt.Errorf("%w; the end of round %d applies or rejects the change, and 'fedledger study show' "+
+			"tells", err, round)
 	}
-	reason := "the log has no entry for it"
 	for _, entry := range entries {
-		if !bytes.Equal(entry.Change, auditlog.FormatEntry(change)) {
-			continue
+		isEqual := bytes.Equal(entry.Change, auditlog.FormatEntry(change))
+		if isEqual && (decision == nil || entry.Outcome == auditlog.OutcomeApplied) {
+			decision = entry
 		}
-		if entry.Outcome == auditlog.OutcomeApplied {
-			return round, nil
-		}
-		reason = entry.Reason
 	}
-	return 0, fmt.Errorf("the ledger rejected the change at the end of round %d: %s", round, reason)
+	return decision, nil
 }
 
 // fetchOwnLeadChanges returns the hospital's entries between the result of round and the next opening.

@@ -32,6 +32,8 @@ type memberClient struct {
 	lockDirectories []string
 	// gateway is the member's own, which proves who the validators are.
 	gateway *apiclient.Client
+	// fetchLeadDecision is the method of Client.
+	fetchLeadDecision func(context.Context, uint64, *governance.Change) (*auditlog.LeadChange, error)
 	// limitDoublingCount is how often f+1 responses, and so an honest one, have exceeded the item limit. Faulty
 	// validators therefore cannot make the client decode much more than the true response.
 	limitDoublingCount atomic.Int32
@@ -158,7 +160,7 @@ func (client *memberClient) submitAction(ctx context.Context, action *governance
 	defer lock.releaseLease()
 	pending := &pendingAction{submission: governance.Submission{Action: *action}, lock: lock}
 	_, _ = cryptorand.Read(pending.submission.Nonce[:]) // It never fails.
-	// An attempt is void once its round has ended, and repeating one that succeeded changes nothing.
+	// An attempt is void once its round has ended.
 	response, err := repeatUntilAgreed(ctx, client.getRound, func() (*protocol.Response, error) {
 		return client.orderAction(ctx, pending)
 	})
@@ -192,6 +194,16 @@ func (client *memberClient) orderAction(ctx context.Context, pending *pendingAct
 	isSameRound := previous != nil && previous.Round == overview.Round
 	if previous != nil && previous.Round > overview.Round || isSameRound && submission.Index >= overview.ActionCount {
 		return client.askValidators(ctx, request, true) // The previous attempt can still be executed.
+	}
+	// A lead's change is not idempotent: a second rollback discards the rounds since the first.
+	if change := submission.Action.Lead; change != nil && previous != nil && !isSameRound {
+		decision, err := client.fetchLeadDecision(ctx, previous.Round, change)
+		if err != nil {
+			return nil, err
+		}
+		if decision != nil {
+			return &protocol.Response{Outcome: &governance.Outcome{Round: previous.Round}}, nil
+		}
 	}
 	submission.Index = overview.ActionCount
 	payload := &protocol.Payload{

@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -39,8 +40,8 @@ func applyChange(
 	}
 }
 
-func TestMemberLearnsTheDecisionOfItsLeadChange(t *testing.T) {
-	t.Parallel()
+// startStudyOfAMember returns the client of a member that leads study 1 and has joined it.
+func startStudyOfAMember(t *testing.T) (context.Context, localcluster.Layout, *Client) {
 	ctx, layout := startConsortium(t, localcluster.Hospital{IsMember: true})
 	change, file := nodetest.NewStudyChange(
 		nodetest.StudyOptions{Name: "lung", Hospitals: []int{membership.MinValidators, 0, 1}, ParameterCount: 2})
@@ -51,11 +52,43 @@ func TestMemberLearnsTheDecisionOfItsLeadChange(t *testing.T) {
 	outcome, err := member.SubmitConsent(ctx, overview.Study, membership.Consent{})
 	requireNoError(t, err)
 	requireNoError(t, member.WaitUntilJoined(ctx, outcome.Round))
+	return ctx, layout, member
+}
+
+// The answers to the first attempt are lost, and its round ends before the retry.
+func TestMemberDoesNotRepeatAnExecutedLeadChange(t *testing.T) {
+	t.Parallel()
+	ctx, _, member := startStudyOfAMember(t)
+	pending := &pendingAction{lock: &actionLock{}}
+	pending.submission.Action.Lead = &governance.Change{Kind: governance.PauseTraining, Study: 1}
+	orderAction := func() uint64 {
+		response, err := repeatUntilAgreed(ctx, member.member.getRound, func() (*protocol.Response, error) {
+			return member.member.orderAction(ctx, pending)
+		})
+		requireNoError(t, err)
+		return response.Outcome.Round
+	}
+	firstRound := orderAction()
+	requireNoError(t, member.WaitUntilJoined(ctx, firstRound))
+	if round := orderAction(); round != firstRound {
+		t.Errorf("the retry was executed in round %d, expected the outcome of round %d", round, firstRound)
+	}
+
+	// The round of the first attempt has not executed this change.
+	pending.submission.Action.Lead = &governance.Change{Kind: governance.ResumeTraining, Study: 1}
+	if round := orderAction(); round <= firstRound {
+		t.Errorf("the retry has the outcome of round %d, expected a round after %d", round, firstRound)
+	}
+}
+
+func TestMemberLearnsTheDecisionOfItsLeadChange(t *testing.T) {
+	t.Parallel()
+	ctx, layout, member := startStudyOfAMember(t)
 	round, err := member.SubmitLeadChange(ctx, &governance.Change{Kind: governance.PauseTraining, Study: 1})
 	requireNoError(t, err)
 	validator := connectOperator(ctx, t, layout, 0)
 	requireNoError(t, validator.WaitForRoundEnd(ctx, round))
-	overview, err = validator.SelectGovernedStudy(ctx, "lung")
+	overview, err := validator.SelectGovernedStudy(ctx, "lung")
 	requireNoError(t, err)
 	if !overview.IsPaused {
 		t.Errorf("the study is not paused in round %d, expected that after round %d", overview.Round, round)
