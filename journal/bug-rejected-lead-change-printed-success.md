@@ -14,6 +14,10 @@ tell a rejection from a later change, and has no reason. Each other command that
 | `governance propose`, `approve` | They report a vote. The state of an approved proposal no longer promises that it applies |
 | `hospital` commands, `study leave`, `reject`, `withdraw`, `end-halt` | The ledger decides them once, when it executes them |
 
-**Tests.** `TestGovernanceScripts/rejected_lead_change` in `cmd/fedledger`, and `operator.TestMemberLearnsTheDecisionOfItsLeadChange`.
+**A member's retry.** Validators forget a round's outcomes at its end, so a member that missed the answers signed its action again for the next round.
+That is harmless for its other actions, but it repeated a rollback, and a query's creation then failed on its own name. The member now first looks for the change
+in the ended round's entries.
+
+**Tests.** `TestGovernanceScripts/rejected_lead_change` in `cmd/fedledger`, `operator.TestMemberLearnsTheDecisionOfItsLeadChange` and `TestMemberDoesNotRepeatAnExecutedLeadChange`.
 
 **Cost.** A lead's command takes until the round's end, which is up to `check_in_timeout` on an idle ledger.

@@ -87,7 +87,7 @@ func TestGovernanceScripts(t *testing.T) {
 		"claims_and_approvals", "idle_consortium", "invitation", "model_and_pause", "model_export", "moved_founders",
 		"rewritten_log", "descriptor_limit", "revoked_key", "damaged_service_files", "doctor_without_quorum",
 		"privacy_policy", "privacy_refusal", "privacy_takeover", "privacy_budget", "two_studies", "studies",
-		"upgrade_halt", "rejected_lead_change",
+		"upgrade_halt", "rejected_lead_change", "aborting_rounds",
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {

@@ -61,6 +61,9 @@ func queryLocalValidator(ctx context.Context, directory string) (local localVali
 	if overview, err := client.GetOverview(ctx); err == nil {
 		local.hospitals = overview.Hospitals
 		local.studies = overview.Studies
+		if len(local.studies) == 1 {
+			local.studies[0].IsAborting = fetchIsAborting(ctx, client, overview.Round)
+		}
 	}
 	return local
 }

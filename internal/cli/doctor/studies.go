@@ -1,12 +1,35 @@
 package doctor
 
 import (
+	"context"
 	"fmt"
 
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/round"
 )
 
-// checkStudies names each study other than 0 that awaits this hospital, or that it has joined and that cannot run.
+// maxReadResultCount bounds the search for a round that has neither ended for a change nor been repeated.
+const maxReadResultCount = 8
+
+// fetchIsAborting returns StudySummary.IsAborting for a ledger with only study 0, whose state need not have a backoff.
+func fetchIsAborting(ctx context.Context, client *operator.Client, currentRound uint64) bool {
+	reader, err := client.NewReader()
+	if err != nil {
+		return false // checkHistory reports the error.
+	}
+	defer reader.Close()
+	for number := currentRound - 1; number > 0 && currentRound-number <= maxReadResultCount; number-- {
+		result, err := reader.GetResult(ctx, number)
+		if err != nil || !round.HasEndedForChange(result.AbortReason) && !result.IsRepeated {
+			return err == nil && result.Outcome == auditlog.OutcomeAborted
+		}
+	}
+	return false
+}
+
+// checkStudies names each study that awaits this hospital, or that it has joined and that cannot run.
 func checkStudies(studies []governance.StudySummary) (findings []Finding) {
 	for _, study := range studies {
 		addWarning := func(detail, fix string) {
@@ -14,6 +37,11 @@ func checkStudies(studies []governance.StudySummary) (findings []Finding) {
 				fmt.Sprintf("Read 'fedledger study show %s', then %s.", study.Name, fix)})
 		}
 		switch {
+		case study.ID == 0 && study.State == governance.StudyActive && study.IsAborting:
+			findings = append(findings, Finding{"study", SeverityWarning,
+				fmt.Sprintf("%q has aborted its last round", study.Name),
+				"Find the abort reason and the missing workstations on the dashboard. If nobody trains this study, " +
+					"run 'fedledger governance propose pause'."})
 		case study.ID == 0 || study.State == governance.StudyEnded:
 		case study.Participation == governance.ParticipationInvited:
 			addWarning("has terms that this hospital has not answered", "run 'study join' or 'study leave'")
