@@ -402,6 +402,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | |
 | [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | |
 | [Replays spent the allowance that a check-in needed](bug-replays-spend-the-allowance.md) | |
+| [Restart loops kept an idle round open](bug-restart-loops-keep-an-idle-round-open.md) | |
 | [Restart loops prolonged the grace period](bug-restart-loops-prolong-the-grace-period.md) | |
 | [`validator restore` announced a wait that does not happen](bug-restore-announces-a-wait.md) | |
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |

@@ -34,9 +34,7 @@ type roles struct {
 	phase   protocol.Phase
 	timer   *deadline.Timer
 	gateway *gateway.Gateway
-	// idleSince is when the round first had a reason to end without a check-in, or zero.
-	idleSince time.Time
-	// isCheckInPending covers the check-ins that were pending one phase after idleSince. It is nil until then.
+	// isCheckInPending covers the check-ins that were pending after an idle time of one phase. It is nil until then.
 	isCheckInPending func() bool
 }
 
@@ -150,6 +148,7 @@ func (manager *roleManager) enterPhase() {
 	roles.close()
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
+	roles.timer.RestoreAge(manager.openedAt)
 	roles.timer.Self = roles.self
 	roles.timer.TaskDueAt = manager.taskClock.GetDueTime(state.Study.GetID())
 	roles.timer.ListAwaitedStudies = manager.demand.listAwaitedStudies
@@ -249,7 +248,7 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 		return false
 	}
 	now := manager.Host.Now()
-	age := now.Sub(manager.openedAt)
+	age := timer.GetAge()
 	start := state.GetCheckInStart()
 	isDue := age >= start.Latest && !now.Before(timer.TaskDueAt)
 	isJoinOver := !state.JoinDeadline.IsZero() && !now.Before(state.JoinDeadline)
@@ -278,12 +277,9 @@ func (manager *roleManager) updateIdleRound(isEndNeeded bool) {
 	if !isEndNeeded && !isPausedRoundOver {
 		return
 	}
-	now, settings := manager.Host.Now(), &state.Study.Settings
-	if roles.idleSince.IsZero() {
-		roles.idleSince = now
-	}
+	settings := &state.Study.Settings
 	var isCheckInPending bool
-	if now.Sub(roles.idleSince) < time.Duration(settings.CheckInTimeout+settings.GracePeriod) {
+	if roles.timer.MeasureIdleTime() < time.Duration(settings.CheckInTimeout+settings.GracePeriod) {
 		isCheckInPending = roles.gateway.IsBusy() || len(manager.ledger.ListPending(protocol.PayloadCheckIns)) > 0 ||
 			manager.peers.IsAnyBusy(state.ListGatewayKeys(), state.Domain.Round, state.Phase)
 	} else {
@@ -293,7 +289,7 @@ func (manager *roleManager) updateIdleRound(isEndNeeded bool) {
 		}
 		isCheckInPending = roles.isCheckInPending()
 	}
-	if !isCheckInPending && now.Sub(manager.openedAt) >= state.Governance.GetIdleTimeout() {
+	if !isCheckInPending && roles.timer.GetAge() >= state.Governance.GetIdleTimeout() {
 		roles.timer.SubmitIdleNotice()
 	}
 }

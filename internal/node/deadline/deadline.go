@@ -51,6 +51,9 @@ type Timer struct {
 	phase  protocol.Phase
 
 	createdAt time.Time
+	// openedAt and idleSince, which may be zero, include the roundAge of earlier processes.
+	openedAt, idleSince time.Time
+	ageSavedAt          time.Time
 	// mustAbort is set in the check-in phase of a round with too few eligible workstations.
 	mustAbort bool
 	// timeLimit is up to date as of chargedAt.
@@ -102,9 +105,10 @@ func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.T
 	return &Timer{
 		host: host, store: records, ledger: ledger, peers: table, state: state,
 		phase: state.Phase, createdAt: host.Now(), updatedAt: host.Now(), saveInterval: minSaveInterval,
-		bounds:    state.GetDrainBounds().WithSplitCount(state.Roster.GetSplitCount()),
-		wasBusy:   map[identity.GatewayIndex]bool{},
-		mustAbort: state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
+		ageSavedAt: host.Now(),
+		bounds:     state.GetDrainBounds().WithSplitCount(state.Roster.GetSplitCount()),
+		wasBusy:    map[identity.GatewayIndex]bool{},
+		mustAbort:  state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
 	}
 }
 
@@ -142,6 +146,7 @@ func (timer *Timer) GetWindow() (start, deadline time.Time) {
 // PhaseSubmit, that the roster is certified.
 func (timer *Timer) UpdateDeadline(canStart bool) {
 	now := timer.host.Now()
+	timer.saveAge(now)
 	// A gateway that has lagged may have adopted the due time before it can serve the roster.
 	if state := timer.state; !timer.couldStart {
 		if stated, isFound := timer.peers.FindDeadline(state.Committee, state.Domain.Round, timer.phase); isFound {

@@ -51,7 +51,7 @@ func (timer *Timer) UpdateNotice(own peers.Status) {
 func (timer *Timer) isAbortDeferred() bool {
 	settings := &timer.state.Study.Settings
 	return timer.mustAbort && !timer.state.Governance.IsChangeWaiting() &&
-		timer.host.Now().Sub(timer.createdAt) < time.Duration(max(settings.RoundPeriod, settings.CheckInTimeout))
+		timer.GetAge() < time.Duration(max(settings.RoundPeriod, settings.CheckInTimeout))
 }
 
 // updateGracePeriod reports whether the notice still waits for a gateway.

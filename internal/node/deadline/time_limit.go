@@ -74,7 +74,11 @@ func (timer *Timer) chargeTimeLimit(now time.Time) {
 	timer.chargedAt = now
 	timer.timeLimit.Remaining -= elapsed
 	timer.timeLimit.UntilDeadline = timer.deadline.Sub(now)
-	batch := new(store.Batch).Set(timeLimitKey, wire.Encode(timer.timeLimit))
+	timer.saveRecord(timeLimitKey, wire.Encode(timer.timeLimit))
+}
+
+func (timer *Timer) saveRecord(key, value []byte) {
+	batch := new(store.Batch).Set(key, value)
 	timer.host.Go(func() func() {
 		timer.store.WriteSynced(batch)
 		return nil

@@ -14,3 +14,11 @@ func TestGracePeriodEndsWhileMostValidatorsKeepRestarting(t *testing.T) {
 	schedule.DrawLinkRates()
 	runSchedule(t, schedule)
 }
+
+// In this schedule, acceptances wait for an idle timeout of 2 s, and 2 of 4 validators restart every 2 s.
+func TestIdleRoundEndsWhileValidatorsKeepRestarting(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.GenerateStallSchedule(54000800, 4)
+	schedule.DrawPolicy(simulation.CaseDifferential)
+	runSchedule(t, schedule)
+}
