@@ -152,6 +152,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [The scenario runner](scenario-runner.md) | Six batches a round, by [sealing-rule.md](sealing-rule.md); all updates in memory, by [update-spool.md](update-spool.md) |
 | [Studies on real processes](study-runs.md) | |
 | [The processor time of a round with a small model](round-cpu.md) | Raw system calls and the idle flush, by [update-cpu.md](update-cpu.md) |
+| [`full-count` had become a third slower than the last release](regression-of-full-count.md) | |
 | [Protocol 2 against the release on one machine](one-machine-runs.md) | The figures of fa33e7c, by its own runs of ff063b4 |
 | [Protocol 2 on 60 machines](sixty-machine-runs.md) | |
 | [One SSE instruction made Zen 3 three times slower](sse-transitions.md) | |

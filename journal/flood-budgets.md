@@ -144,3 +144,24 @@ Side by side on 16 shared cores each, the ratio was 3.1 at 7310012c and 3.7 afte
 Artifacts travel in pieces of at most 2 MiB, but the transport still allocated any announced answer up to the size of a snapshot or a model: 64 MiB to 2 GB, twice over
 for all peers together. A faulty source needed only to be asked for a piece. Such an answer now has at most 2.2 MiB (`node.TestAnswerWithAnArtifactHoldsOnlyOnePiece`).
 Found by reading the code. Answers with a snapshot or to a query keep the larger limit.
+
+## Why `floods` misses its limit
+
+The flood's work is not the cause. At 754a0629 on 8 shared cores, the uploads took 5.7 to 6.6 s without the flood and 7.0 to 8.4 s with it. That run passed with a ratio
+below 2, because its rounds are slow anyway. The rest is two waits at the end of check-in, which a temporary log of each awaited gateway showed in a copy with 16 workstations a hospital:
+
+| Flooder | What the validators see | Hold | Why they wait |
+|---|---|---|---|
+| The one that stops reading | It was in service when check-in opened, and leaves service at about the deadline | 10 s, in the first flooded round | So does a validator that crashes. Its workstations need that time to reach another (7d7cb252) |
+| The one with valid messages | It is throttled, falls a round behind, and states that its workstations wait | 0, 6.8 and 2.9 s in the later rounds | So does an honest validator that catches up. The scenario's `offline` workstations do wait there for the round, and then do not check in |
+
+The first wait alone adds 2.5 s to the mean of four rounds, and a round takes 2.2 s on 32 idle cores. So the ratio is at least 2.1 there, even if the flood cost nothing.
+Both waits keep a promise of credit, and the options [above](#a-second-measurement-and-why-a-liar-can-still-hold-the-grace-period) would each break it.
+A proof that the gateway is faulty does not help either, since its workstations are promised their credit too. The scenario and the rule stay, and the miss is a known issue.
+
+The other two scenarios are meant for 13 machines. On 8 cores of an overloaded one, at 754a0629, both miss the limit too (one run each):
+
+| Scenario | Without the flood | With it | Credit |
+|---|---|---|---|
+| `upload-floods` | `round_s` of 32 s | 77 s, a ratio of 2.4. The uploads were held for 34 s after the deadline, against 5 s | None lost |
+| `handshake-floods` | 15 to 17 s between openings | 44 to 65 s. The flooders try 48,000 connections a second on the same cores | None lost in 10 rounds. A timeout of 7 minutes ended the run before its checks |
