@@ -82,6 +82,15 @@ func TestRepeatedUploadsShareOneBatchAfterASilentFailure(t *testing.T) {
 	}
 }
 
+func TestWaitForADropoutAfterASilentFailureIsBounded(t *testing.T) {
+	const expectedDelay, tolerance = 250 * time.Millisecond, 50 * time.Millisecond
+	cluster, own := crashGatewayAtOffset(t, 2, 300*time.Millisecond)
+	cluster.RunFor(transport.DefaultSilenceTimeout)
+	if delay := measureSealDelay(cluster, own[0]); (delay - expectedDelay).Abs() > tolerance {
+		t.Errorf("the batch is sealed after %v, expected %v", delay, expectedDelay)
+	}
+}
+
 // One workstation misses a heartbeat before the deadline and repeats at once. The other misses it after the deadline,
 // and waits for the silence timeout.
 func TestUploadsRepeatedBeforeAndAfterTheDeadlineAreCredited(t *testing.T) {

@@ -100,10 +100,11 @@ func TestUploadLimitUsesSlowLinksAndSparesAFullOne(t *testing.T) {
 		"full link with pauses": {linkModel{useRates(125, 125), pauseRegularly}, 128, 1.02},
 		"slow links":            {linkModel{useRates(1.25, 1.25), varyRate(1250, 1250)}, 400, 1.1},
 		"slow links fill it":    {linkModel{useRates(1.25, 1.25), varyRate(250, 250)}, 400, 1.35},
+		"slow links exceed it":  {linkModel{useRates(1.25, 1.25), varyRate(125, 125)}, 200, 1.25},
 		"fast ones first":       {linkModel{useRates(125, 1.25), varyRate(1250, 1250)}, 400, 1.1},
 		"slower ones later":     {linkModel{useRates(2.5, 1.25), varyRate(1250, 1250)}, 400, 1.1},
 		"mixed links":           {linkModel{mixRates, varyRate(1250, 1250)}, 400, 1.1},
-		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 400, 1.1},
+		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 356, 1.1},
 	} {
 		for seed := range uint64(5) {
 			elapsed, activeCount := test.model.runUploads(seed, true)
