@@ -203,6 +203,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Review of four loosened tests](review-of-loosened-tests.md) | |
 | [Review of the tests that changed with studies](review-of-tests-changed-for-studies.md) | |
 | [Review of the changed pacing test and promise checks](review-of-pacing-and-promise-checks.md) | |
+| [Review of the last changes](review-of-the-last-changes.md) | |
 | [Observations that no run had explained](unexplained-observations.md) | |
 
 ## Bugs
