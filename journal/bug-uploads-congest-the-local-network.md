@@ -94,3 +94,8 @@ That is the stated limit of credit under overload, and a longer `submit_timeout`
 
 **What still binds.** The logs have 13,800 connections that ended at the gateway, 12,500 silences of the own gateway and 6,300 attempts at another hospital. A workstation that hears nothing for 3 s gives up its partial upload,
 and may send the next one over the same link. So the product adds load to such a link, and a run cannot separate that from the tunnel's retransmissions. Resuming an upload at its offset, or pacing it at a rate that the gateway states, would avoid both. Neither is built.
+
+## Question for 15 machines
+
+One machine's `tbf` queue does not lose packets as those tunnels do. At which number of connections and window do they begin to lose, how much of the 12 GB is TCP's retransmission,
+and does the changed gateway avoid that in the copy of `ten-times` with 7 hospitals? That copy needs two machines for each hospital, and one for the merge.

@@ -16,6 +16,11 @@ const (
 	boundBatchCount = 3
 	// maxFaultyWorkstationCount is the number of faulty workstations whose drafts the bound of the uploads covers.
 	maxFaultyWorkstationCount = 16
+	// LargeHospitalSize is the number of workstations from which a gateway queues the uploads of its hospital. The
+	// bound has time for the further updates.
+	LargeHospitalSize = 64
+	// localMbitPerSecond is the rate that the bound assumes for a local network: half of Gigabit Ethernet.
+	localMbitPerSecond = 500
 )
 
 // DrainBounds computes for how long after a deadline the validators wait for a hospital's gateways (docs/protocol.md,
@@ -83,10 +88,16 @@ func (bounds DrainBounds) GetSplitTime(hospital *Hospital) time.Duration {
 	return time.Duration(bounds.splitCount) * (bounds.GetBatchTime(hospital) + 2*bounds.evidenceTime)
 }
 
+// GetLocalUploadTime returns the time in which a hospital's local network carries uploadCount updates.
+func (bounds DrainBounds) GetLocalUploadTime(uploadCount int) time.Duration {
+	localNetwork := Hospital{LinkMbitPerSecond: localMbitPerSecond}
+	return localNetwork.computeLinkTime(uploadCount, bounds.updateBytes)
+}
+
 // GetUploadBound returns H(h), the bound of hospital after the upload deadline. The standby's repetition is split too.
 func (bounds DrainBounds) GetUploadBound(hospital *Hospital) time.Duration {
 	return bounds.gracePeriod + bounds.GetDeliveryTime(hospital) + bounds.GetRedraftTime(hospital) +
-		2*bounds.GetSplitTime(hospital)
+		2*bounds.GetSplitTime(hospital) + bounds.GetLocalUploadTime(max(0, hospital.Quota-LargeHospitalSize))
 }
 
 // GetRemoteUploadTime returns the time in which the link of hospital carries uploadCount updates.

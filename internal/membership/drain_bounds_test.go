@@ -8,6 +8,16 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
+func TestBoundOfALargeHospitalIncludesItsLocalNetwork(t *testing.T) {
+	hospitals := slices.Repeat([]membership.Hospital{{Quota: 400, LinkMbitPerSecond: 1000}}, 60)
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
+	settings.MaskLayerCount = 1
+	actual := membership.NewDrainBounds(hospitals, &settings, 5e6).GetUploadBound(&hospitals[0]).Round(time.Second)
+	if actual != 138*time.Second {
+		t.Errorf("the bound of the uploads is %v, expected 2m18s", actual)
+	}
+}
+
 // The expected values are those of docs/protocol.md.
 func TestDrainBounds(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"bytes"
+	"io"
 	"iter"
 	"slices"
 	"testing"
@@ -9,6 +11,8 @@ import (
 	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -19,8 +23,10 @@ type steppedUploads struct {
 	sendByteFunctions []func() (struct{}, bool)
 }
 
-func checkInLargeHospital(t *testing.T, workstationCount int) (*nodetest.Cluster, []*nodetest.Workstation) {
-	cluster := nodetest.NewCluster(t, 4, workstationCount, useLongPhase, func(settings *membership.Settings) {
+func checkInLargeHospital(
+	t *testing.T, workstationCount int, adjustPhase func(*membership.Settings),
+) (*nodetest.Cluster, []*nodetest.Workstation) {
+	cluster := nodetest.NewCluster(t, 4, workstationCount, adjustPhase, func(settings *membership.Settings) {
 		settings.MinSurvivorFraction = 0.01
 	})
 	members := append(slices.Clone(cluster.Workstations[:workstationCount+4]), cluster.Workstations[2*workstationCount],
@@ -31,7 +37,7 @@ func checkInLargeHospital(t *testing.T, workstationCount int) (*nodetest.Cluster
 }
 
 func requestOwnUploads(t *testing.T, workstationCount int) (*nodetest.Cluster, *steppedUploads) {
-	cluster, members := checkInLargeHospital(t, workstationCount)
+	cluster, members := checkInLargeHospital(t, workstationCount, useLongPhase)
 	started := &steppedUploads{}
 	started.requestUploads(t, members)
 	return cluster, started
@@ -72,6 +78,21 @@ func TestGatewayLimitsOwnUploadsThatShareASaturatedLink(t *testing.T) {
 	if uploadCount := len(started.sendByteFunctions); uploadCount > maxUploadCount {
 		t.Errorf("%d uploads are in progress, expected at most %d", uploadCount, maxUploadCount)
 	}
+	for index, upload := range started.uploads {
+		if actual, expected := upload.NeedsSmallWindow(), index >= 8; actual != expected {
+			t.Errorf("NeedsSmallWindow of upload %d is %t, expected %t", index, actual, expected)
+		}
+	}
+}
+
+func TestUploadsOfASmallHospitalHaveNoLimit(t *testing.T) {
+	const workstationCount = membership.LargeHospitalSize - 1
+	cluster, started := requestOwnUploads(t, workstationCount)
+	cluster.RunFor(100 * time.Millisecond)
+	hasSmallWindow := slices.ContainsFunc(started.uploads, session.Upload.NeedsSmallWindow)
+	if len(started.uploads) != workstationCount || hasSmallWindow {
+		t.Errorf("%d uploads have started, expected %d without a small window", len(started.uploads), workstationCount)
+	}
 }
 
 func TestCongestedLinkGetsNoFurtherUploadAndRestartsTheStalledOnes(t *testing.T) {
@@ -101,7 +122,7 @@ func TestCongestedLinkGetsNoFurtherUploadAndRestartsTheStalledOnes(t *testing.T)
 // The bounds cover 16 faulty workstations of a hospital. They can feign a congestion, and each can hold two uploads.
 func TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink(t *testing.T) {
 	const faultyCount, stepInterval = 16, 200 * time.Millisecond
-	cluster, members := checkInLargeHospital(t, faultyCount+4)
+	cluster, members := checkInLargeHospital(t, membership.LargeHospitalSize, useLongPhase)
 	started := &steppedUploads{}
 	started.requestUploads(t, slices.Concat(members[:faultyCount], members[:faultyCount]))
 	sendBytes := func(uploadCount int, duration time.Duration) {
@@ -120,6 +141,81 @@ func TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink(t *testing.T) {
 	if uploadCount := len(started.uploads); uploadCount != 2*faultyCount+1 {
 		t.Errorf("%d uploads have started, expected the %d faulty ones and the colleague's", uploadCount, 2*faultyCount)
 	}
+}
+
+// The faulty uploads feign a congestion. They then advance together as on a full link, and outlast the bound.
+func TestFaultyWorkstationsInAllSlotsCostAColleagueNoCredit(t *testing.T) {
+	const faultyCount, stepInterval = 64, 500 * time.Millisecond
+	cluster, members := checkInLargeHospital(t, faultyCount+1, usePhaseLength(nodetest.PhaseTimeout))
+	colleague := members[faultyCount]
+	cluster.Mask(colleague)
+	colleague.Response = nil
+	started := &steppedUploads{}
+	started.requestUploads(t, members[:faultyCount])
+	cluster.RunAfter(4*time.Second, func() { colleague.StartUpload(colleague.Home) })
+	for stepIndex := 0; stepIndex < 3*nodetest.ParameterCount && colleague.Response == nil; stepIndex++ {
+		cluster.RunFor(stepInterval)
+		for index, sendByte := range started.sendByteFunctions {
+			if isStalled := stepIndex >= 2 && stepIndex < 6 && index%4 == 0; !isStalled {
+				sendByte()
+			}
+		}
+	}
+	cluster.RequireSuccess(colleague)
+}
+
+// slowReader runs cluster for interval before each read.
+type slowReader struct {
+	source   io.Reader
+	cluster  *nodetest.Cluster
+	interval time.Duration
+}
+
+func (reader slowReader) Read(buffer []byte) (int, error) {
+	reader.cluster.RunFor(reader.interval)
+	return reader.source.Read(buffer)
+}
+
+// uploadPastTheDeadline returns an error unless a punctual upload that ends lateTime after the deadline is credited.
+// At 500 Mbit/s, the hospital's updates beyond the first 64 need 12 s. Without those, the last batch is due after 11 s.
+func uploadPastTheDeadline(t *testing.T, lateTime time.Duration) error {
+	const workstationCount, chunkCount = 224, 8
+	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, chunkCount<<17, func(settings *membership.Settings) {
+		settings.MinSurvivorFraction = 0.01
+	})
+	var members []*nodetest.Workstation
+	for hospital := range slices.Chunk(cluster.Workstations, workstationCount) {
+		members = append(members, hospital[:6]...)
+	}
+	cluster.CheckIn(members...)
+	own := members[0]
+	cluster.Mask(own)
+	connection := own.Home.Node.OpenSession(own.Key.GetPublicKey())
+	connection.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1}, func(*protocol.Response) {})
+	cluster.WaitUntil("the start of the upload", func() bool { return connection.GetUpload() != nil })
+	body := bytes.NewReader(field.AsBytes(own.Update.GetVector()))
+	interval := (nodetest.PhaseTimeout + lateTime) / chunkCount
+	_, err := connection.GetUpload().ReadFrom(slowReader{body, cluster, interval})
+	cluster.RequireNoError(err)
+	own.Response = nil
+	own.FinishUpload(connection)
+	cluster.WaitForResponses(own)
+	if refusal := own.Response.Refusal; refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func TestBoundOfALargeHospitalHasTimeForItsLocalNetwork(t *testing.T) {
+	if err := uploadPastTheDeadline(t, 22*time.Second); err != nil {
+		t.Errorf("the upload is refused with %v, expected a credit", err)
+	}
+}
+
+func TestLocalNetworkThatOutlastsTheBoundCostsNoCredit(t *testing.T) {
+	knownissue.ExpectFailure(t, "a hospital that exceeds its bound cannot be told from a liar", func() error {
+		return uploadPastTheDeadline(t, 35*time.Second)
+	})
 }
 
 // The last uploads have no queued colleague that would keep the phase open for their repetition.

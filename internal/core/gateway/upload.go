@@ -19,7 +19,8 @@ type Upload struct {
 	parameterCount int
 	receivedBytes  atomic.Int64
 	// limit is nil for a remote upload.
-	limit *uploadLimit
+	limit            *uploadLimit
+	needsSmallWindow bool
 	// isReleased is set once the gateway has dropped the submission, hasReader from the start of ReadFrom on, and
 	// isReading until its end.
 	isReleased, hasReader, isReading atomic.Bool
@@ -54,6 +55,9 @@ func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.par
 func (upload *Upload) NeedsNewConnection() bool {
 	return upload.needsNewConnection.Load() && upload.isReading.Load()
 }
+
+// NeedsSmallWindow implements session.Upload.
+func (upload *Upload) NeedsSmallWindow() bool { return upload.needsSmallWindow }
 
 // ReadFrom reads GetSizeBytes bytes from reader. A second call fails.
 // It frees the buffer of a dropped submission at once, so a workstation cannot hold one for each of its connections.
@@ -167,9 +171,14 @@ func (upload *Upload) isTooSlow(now, deadline time.Time) bool {
 }
 
 func (upload *Upload) isStalled(now time.Time) bool {
+	return upload.getIdleTime(now) > upload.stallTimeout
+}
+
+// getIdleTime returns the time since the first call that saw the latest byte.
+func (upload *Upload) getIdleTime(now time.Time) time.Duration {
 	if receivedBytes := upload.receivedBytes.Load(); receivedBytes != upload.observedBytes {
 		upload.observedBytes = receivedBytes
 		upload.observedAt = now
 	}
-	return now.Sub(upload.observedAt) > upload.stallTimeout
+	return now.Sub(upload.observedAt)
 }

@@ -7,26 +7,34 @@ import (
 )
 
 const (
+	// congestedUploadCount workstations may always upload. It exceeds the 16 faulty ones that the bounds cover.
+	congestedUploadCount = 24
+	// An upload that starts beside fewer than maxLargeWindowCount others may have a window of any size.
+	maxLargeWindowCount = 8
 	// uploadLimitGain is the limit over the number of uploads that the link has carried at the reference rate.
 	uploadLimitGain = 2
 	// An upload that is slowUploadDivisor times slower than the reference is limited by its own link.
 	slowUploadDivisor = 8
 	// rateSampleCount samples outlast a pause of the process or of the network.
 	rateSampleCount = 3
-	// congestedUploadCount uploads fill a link whose queue holds too few packets for maxOwnUploadCount. Such a link
-	// stalls more than one in stalledShareDivisor of them.
-	congestedUploadCount, stalledShareDivisor = 12, 8
+	// An upload has stalled after TCP's minRetransmissionTimeout, once the reference rate gives minStallBytes.
+	minRetransmissionTimeout, minStallBytes = 200 * time.Millisecond, 512 << 10
+	// A congested link stalls more than one in stalledShareDivisor uploads.
+	stalledShareDivisor = 8
 	// backoffStallFactor stall timeouts are longer than the first four retransmissions of a packet.
 	backoffStallFactor = 4
 	// maxTrickleBytesPerSecond is two of the largest packets.
 	maxTrickleBytesPerSecond = 128 << 10
 )
 
-// uploadLimit decides how many uploads of the own hospital run at once. Hundreds of TCP connections on one full link
-// lose so many packets that their heartbeats stop, whereas hundreds of slow links must all be used. So the limit
-// grows only while that raises the total rate (journal/bug-uploads-congest-the-local-network.md).
+// uploadLimit keeps the uploads of a large own hospital from overflowing the queue of a link that they share, where
+// lost packets would stall them and their heartbeats. It gives each a small window, and limits their number. Hundreds
+// of separate slow links must all be used, so the limit grows while that raises the total rate
+// (journal/bug-uploads-congest-the-local-network.md).
 type uploadLimit struct {
 	sampleInterval time.Duration
+	// isEnabled is set if the roster has at least membership.LargeHospitalSize workstations of the hospital.
+	isEnabled bool
 	// receivedBytes and uploadTime, the sum over all uploads, are those since sampledAt. Connections add to the former.
 	receivedBytes atomic.Int64
 	uploadTime    time.Duration
@@ -58,17 +66,23 @@ func (limit *uploadLimit) getMinCount() int {
 }
 
 func (limit *uploadLimit) hasRoom() bool {
-	// The bounds cover 16 faulty workstations. If they feign a congestion, slots must remain for the others.
-	const minWorkstationCount = uploadLimitGain * congestedUploadCount
-	return len(limit.workstations) < minWorkstationCount ||
+	return !limit.isEnabled || len(limit.workstations) < congestedUploadCount ||
 		limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount)
 }
 
-// countUpload takes a running upload of workstation that has received sizeBytes in age.
-func (limit *uploadLimit) countUpload(workstation uint32, sizeBytes int64, age time.Duration, isStalled bool) {
+// needsSmallWindow reports whether the next upload gets a limited TCP window.
+func (limit *uploadLimit) needsSmallWindow() bool {
+	return limit.isEnabled && limit.activeCount >= maxLargeWindowCount
+}
+
+// countUpload takes a running upload of workstation that has received sizeBytes in age, and nothing in idleTime.
+func (limit *uploadLimit) countUpload(workstation uint32, sizeBytes int64, age, idleTime time.Duration) {
 	limit.workstations[workstation] = true
-	isSlow := age > limit.sampleInterval && slowUploadDivisor*float64(sizeBytes) < limit.referenceRate*age.Seconds()
 	limit.activeCount++
+	// A slow link is idle between two packets, so only a longer gap shows a loss.
+	isStalled := idleTime > limit.sampleInterval ||
+		idleTime > minRetransmissionTimeout && limit.referenceRate*idleTime.Seconds() > minStallBytes
+	isSlow := age > limit.sampleInterval && slowUploadDivisor*float64(sizeBytes) < limit.referenceRate*age.Seconds()
 	if isStalled {
 		limit.stalledCount++
 	} else if isSlow && !limit.wasCongested {
@@ -91,7 +105,7 @@ func (limit *uploadLimit) isBackingOff(upload *Upload, now, lastSealTime time.Ti
 		upload.windowStart = now
 		upload.windowStartBytes = receivedBytes
 	}
-	hasStalled := upload.isStalled(now) && now.Sub(upload.observedAt) > window
+	hasStalled := upload.getIdleTime(now) > window
 	return limit.wasSaturated && upload.isReading.Load() && !upload.isSpooling.Load() && (hasStalled || isTrickling)
 }
 
@@ -101,11 +115,9 @@ func (limit *uploadLimit) update(now time.Time) {
 		limit.sampledAt = limit.countedAt
 	}
 	limit.uploadTime += time.Duration(limit.activeCount) * now.Sub(limit.countedAt)
-	// In a large hospital isBackingOff ends the dead uploads, so further stalls show that the limit has grown too far.
-	if (!limit.wasCongested || limit.wasSaturated) && limit.activeCount > congestedUploadCount &&
-		stalledShareDivisor*limit.stalledCount > limit.activeCount {
+	if limit.activeCount > congestedUploadCount && stalledShareDivisor*limit.stalledCount > limit.activeCount {
 		limit.wasCongested = true
-		limit.referenceRate = max(limit.referenceRate, limit.peakRate/congestedUploadCount)
+		limit.referenceRate = max(limit.referenceRate, uploadLimitGain*limit.peakRate/congestedUploadCount)
 		limit.probeCount = 0
 	}
 	limit.wasSaturated = limit.wasSaturated || limit.activeCount >= maxOwnUploadCount
@@ -129,7 +141,9 @@ func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
 	limit.uploadRates[limit.sampleCount%rateSampleCount] = uploadRate
 	limit.sampleCount++
 	// The reference falls only while few uploads run or the link is half idle, so competition cannot raise the limit.
-	if int(meanCount) <= limit.getMinCount() || slices.Max(limit.totalRates[:]) < limit.peakRate/uploadLimitGain {
+	// After a congestion, a low total is more likely a link that has slowed down, which further uploads would overload.
+	isHalfIdle := !limit.wasCongested && slices.Max(limit.totalRates[:]) < limit.peakRate/uploadLimitGain
+	if int(meanCount) <= limit.getMinCount() || isHalfIdle {
 		limit.referenceRate = slices.Max(limit.uploadRates[:])
 		limit.peakRate = 0
 	}

@@ -29,8 +29,9 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 			pendingCount++
 		}
 	}
-	limit := uploadLimit{sampleInterval: time.Second}
+	limit := uploadLimit{sampleInterval: time.Second, isEnabled: true}
 	var linkRate float64
+	var idleTime time.Duration
 	for ; pendingCount > 0 && elapsed < time.Hour; elapsed += step {
 		if elapsed%time.Second == 0 {
 			linkRate = model.getLinkRate(elapsed, random)
@@ -39,7 +40,7 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 		newCount, offeredRate := 0, 0.0
 		for index, running := range active {
 			receivedBytes := int64((updateSize - running.missingSize) * 1e6)
-			limit.countUpload(uint32(index), receivedBytes, elapsed-running.startedAt, linkRate == 0)
+			limit.countUpload(uint32(index), receivedBytes, elapsed-running.startedAt, idleTime)
 			if elapsed-running.startedAt < time.Second {
 				newCount++
 			}
@@ -49,11 +50,15 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 			queued[0].startedAt = elapsed
 			active = append(active, queued[0])
 			queued = queued[1:]
-			limit.countUpload(uint32(len(active)), 0, 0, false)
+			limit.countUpload(uint32(len(active)), 0, 0, 0)
 		}
 		maxActiveCount = max(maxActiveCount, len(active))
 		for _, running := range active {
 			offeredRate += running.rate
+		}
+		idleTime += step
+		if linkRate > 0 {
+			idleTime = 0
 		}
 		var remaining []*transfer
 		for _, running := range active {
@@ -143,7 +148,7 @@ func TestOnlyATrickleThatWouldMissTheLastBatchIsRestarted(t *testing.T) {
 }
 
 func TestEachCongestionLowersTheLimitAgain(t *testing.T) {
-	limit := uploadLimit{sampleInterval: time.Second}
+	limit := uploadLimit{sampleInterval: time.Second, isEnabled: true}
 	now := time.Unix(1, 0)
 	runSamples := func(sampleCount, uploadCount, stalledCount int, sizeBytes int64) {
 		for range sampleCount {
@@ -151,7 +156,11 @@ func TestEachCongestionLowersTheLimitAgain(t *testing.T) {
 			now = now.Add(time.Second)
 			limit.update(now)
 			for index := range uploadCount {
-				limit.countUpload(uint32(index), 0, 0, index < stalledCount)
+				var idleTime time.Duration
+				if index < stalledCount {
+					idleTime = 300 * time.Millisecond
+				}
+				limit.countUpload(uint32(index), 0, 0, idleTime)
 			}
 		}
 	}
@@ -162,5 +171,9 @@ func TestEachCongestionLowersTheLimitAgain(t *testing.T) {
 	runSamples(1, 30, 0, 125e6)
 	if limit.hasRoom() {
 		t.Errorf("the limit is %d after the second congestion, expected less than 30", limit.probeCount)
+	}
+	runSamples(6, 30, 0, 40e6)
+	if limit.hasRoom() {
+		t.Errorf("the limit is %d after the link has slowed down, expected less than 30", limit.probeCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
@@ -70,22 +71,27 @@ func (gateway *Gateway) startQueuedUploads() {
 	deadline := gateway.computeUploadEnd()
 	lastSealTime := gateway.computeLastSealTime()
 	own := &gateway.ownUploads
+	own.isEnabled = gateway.Progress.CountExpected(gateway.Hospital) >= membership.LargeHospitalSize
 	own.update(now)
+	overdueCount := gateway.countOverdueUploads(lastSealTime)
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, submission := range slices.Clone(gateway.submissions.admitted) {
 		isRemote := gateway.isRemote(submission.hospital)
-		hasRoom := activeCounts[submission.home] < maxOwnUploadCount && own.hasRoom()
+		hasRoom := activeCounts[submission.home] < maxOwnUploadCount && (own.hasRoom() || overdueCount > 0)
 		if isRemote {
 			hasRoom = activeCounts[submission.home] < maxRemoteUploadCount
 		}
 		if submission.state == submissionQueued && hasRoom &&
 			gateway.submissions.freeUploadSlot(submission.workstation) {
 			gateway.startUpload(submission)
+			if !isRemote {
+				overdueCount--
+			}
 		}
 		if !isRemote && submission.state == submissionUploading {
 			upload := submission.upload
 			own.countUpload(submission.workstation, upload.receivedBytes.Load(), now.Sub(upload.startedAt),
-				upload.isStalled(now))
+				upload.getIdleTime(now))
 			if !upload.needsNewConnection.Load() && own.isBackingOff(upload, now, lastSealTime) {
 				gateway.submissions.restartUpload(submission)
 			}
@@ -96,6 +102,22 @@ func (gateway *Gateway) startQueuedUploads() {
 			activeCounts[submission.home]++
 		}
 	}
+}
+
+// countOverdueUploads returns how many queued own uploads must start whatever the limit, so that the local network
+// carries all a grace period before lastSealTime. Faulty workstations that imitate a full link thus cost only time.
+func (gateway *Gateway) countOverdueUploads(lastSealTime time.Time) (overdueCount int) {
+	remainingTime := lastSealTime.Sub(gateway.Host.Now()) - gateway.getGracePeriod()
+	queuedCount := 0
+	for _, submission := range gateway.submissions.admitted {
+		if submission.state == submissionQueued && !gateway.isRemote(submission.hospital) {
+			queuedCount++
+			if gateway.bounds.GetLocalUploadTime(queuedCount) > remainingTime {
+				overdueCount++
+			}
+		}
+	}
+	return overdueCount
 }
 
 // restartUpload closes the connection of submission, and keeps the phase open for the workstation's next request.
@@ -130,6 +152,7 @@ func (gateway *Gateway) startUpload(submission *Submission) {
 	}
 	if !gateway.isRemote(submission.hospital) {
 		submission.upload.limit = &gateway.ownUploads
+		submission.upload.needsSmallWindow = gateway.ownUploads.needsSmallWindow()
 	}
 	gateway.storage.assignStorage(submission)
 	submission.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(submission.hospital)})

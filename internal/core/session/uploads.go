@@ -13,6 +13,8 @@ type Upload interface {
 	GetSizeBytes() int
 	// NeedsNewConnection may be called during ReadFrom. If it returns true, the caller closes the connection.
 	NeedsNewConnection() bool
+	// NeedsSmallWindow reports that many uploads may share a link, whose queue their TCP windows would overflow.
+	NeedsSmallWindow() bool
 }
 
 // GetUpload returns the receiver of the body after an accepted BeginUpload or BeginModelUpload, and otherwise nil.
@@ -38,6 +40,9 @@ func (upload *ModelUpload) GetSizeBytes() int { return upload.sizeBytes }
 
 // NeedsNewConnection implements Upload.
 func (*ModelUpload) NeedsNewConnection() bool { return false }
+
+// NeedsSmallWindow implements Upload.
+func (*ModelUpload) NeedsSmallWindow() bool { return false }
 
 // ReadFrom reads the whole file.
 func (upload *ModelUpload) ReadFrom(source io.Reader) (int64, error) {

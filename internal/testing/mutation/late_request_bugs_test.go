@@ -20,6 +20,10 @@ var lateRequestBugs = []bug{{
 	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
 	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},
 }, {
+	name: "faulty workstations keep a colleague in the queue", file: "core/gateway/upload_queue.go",
+	original: "(own.hasRoom() || overdueCount > 0)", replacement: "own.hasRoom()",
+	detectors: []string{"core/gateway.TestFaultyWorkstationsInAllSlotsCostAColleagueNoCredit"},
+}, {
 	name: "an upload to a failed remote gateway goes on", file: "client/failover/selection.go",
 	original: "operation.withdrawSilentUploads(output)", replacement: "",
 	detectors: []string{"testing/simulation.TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions"},

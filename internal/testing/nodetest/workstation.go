@@ -159,6 +159,11 @@ func (workstation *Workstation) StartUpload(gateway *Validator) {
 	workstation.SendUpdate(gateway, workstation.countersign)
 }
 
+// FinishUpload is the end of StartUpload, for a session whose upload the test has read.
+func (workstation *Workstation) FinishUpload(session Session) {
+	workstation.send(session, protocol.Request{Operation: protocol.FinishUpload}, workstation.countersign)
+}
+
 func (workstation *Workstation) countersign(session Session, response *protocol.Response) {
 	if response.Commitment == nil {
 		workstation.Response = response

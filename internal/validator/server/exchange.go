@@ -130,6 +130,9 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			if result.isBulk {
 				writer = client.connection.GetBulkWriter(ctx)
 			}
+			if result.upload != nil {
+				client.connection.LimitReceiveWindow(result.upload.NeedsSmallWindow())
+			}
 			err := writeResponse(writer, result.header, response.Body)
 			if exchange.upload = result.upload; result.upload != nil {
 				client.closeTimer.Reset(timeouts.UploadStall)

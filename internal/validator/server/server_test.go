@@ -46,6 +46,8 @@ type testUpload struct {
 	isBackingOff atomic.Bool
 }
 
+func (*testUpload) NeedsSmallWindow() bool { return false }
+
 func (upload *testUpload) NeedsNewConnection() bool { return upload.isBackingOff.Load() }
 
 func (*testUpload) GetSizeBytes() int { return uploadSizeBytes }

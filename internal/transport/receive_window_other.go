@@ -1,0 +1,6 @@
+//go:build !linux
+
+package transport
+
+// LimitReceiveWindow does nothing on a system that cannot undo the limit.
+func (*Connection) LimitReceiveWindow(bool) {}
