@@ -86,11 +86,15 @@ func (executor *Executor) checkOverlap(view *membership.Membership, hospitals ..
 			continue
 		}
 		index := slices.IndexFunc(hospitals, func(name string) bool { return executor.isBoundTo(other, name) })
-		if index >= 0 && !slices.Equal(other.ListCohort(), cohort) {
-			return fmt.Errorf("hospital %q is in the exact query %q with other workstations in its cohort, and the "+
-				"difference of two answers could expose a hospital; use that cohort, disjoint hospitals or "+
-				"privacy=differential", hospitals[index], other.GetName())
+		if index < 0 || slices.Equal(other.ListCohort(), cohort) {
+			continue
 		}
+		remedy := "use that cohort, disjoint hospitals or privacy=differential"
+		if !other.HasReleased {
+			remedy = fmt.Sprintf("it can leave %q and join in a later round, or %s", other.GetName(), remedy)
+		}
+		return fmt.Errorf("hospital %q is in the exact query %q with other workstations in its cohort, and the "+
+			"difference of two answers could expose a hospital; %s", hospitals[index], other.GetName(), remedy)
 	}
 	return nil
 }

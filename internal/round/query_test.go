@@ -306,16 +306,19 @@ func TestUnjoinedQueryOfALeadBlocksNoOtherCohort(t *testing.T) {
 
 // The second query exists before anybody joins the first, so only the consents keep their answers apart.
 func TestHospitalJoinsOnlyOneOfTwoOverlappingQueries(t *testing.T) {
-	const overlap = "could expose a hospital"
+	const (
+		finalRefusal = "could expose a hospital; use that cohort"
+		leaveAdvice  = `could expose a hospital; it can leave "first" and join in a later round`
+	)
 	leave := func(ledger *studyLedger) { ledger.leaveStudy(1, 0) }
 	for name, test := range map[string]struct {
 		continueFirst func(*studyLedger)
 		expected      string
 	}{
-		"joined":                   {func(*studyLedger) {}, overlap},
-		"released":                 {func(ledger *studyLedger) { ledger.publishRound(1) }, overlap},
-		"left after the roster":    {func(ledger *studyLedger) { ledger.sealFullRoster(); leave(ledger) }, overlap},
-		"left after the release":   {func(ledger *studyLedger) { ledger.publishRound(1); leave(ledger) }, overlap},
+		"joined":                   {func(*studyLedger) {}, leaveAdvice},
+		"released":                 {func(ledger *studyLedger) { ledger.publishRound(1) }, finalRefusal},
+		"left after the roster":    {func(ledger *studyLedger) { ledger.sealFullRoster(); leave(ledger) }, leaveAdvice},
+		"left after the release":   {func(ledger *studyLedger) { ledger.publishRound(1); leave(ledger) }, finalRefusal},
 		"left in an earlier round": {func(ledger *studyLedger) { leave(ledger); ledger.endForChange() }, ""},
 		"ended without a release": {func(ledger *studyLedger) {
 			ledger.applyChange(governance.Change{Kind: governance.EndStudy, Study: 1})
@@ -326,7 +329,7 @@ func TestHospitalJoinsOnlyOneOfTwoOverlappingQueries(t *testing.T) {
 			ledger.applyChange(newQueryChange("first", []int{0, 1, 2, 3}, false))
 			ledger.applyChange(newQueryChange("second", []int{0, 1, 2}, false))
 			ledger.joinStudy(1, 0, 1, 2, 3)
-			ledger.requireOutcome(0, ledger.signConsent(0, ledger.newConsent(0, 2)), overlap)
+			ledger.requireOutcome(0, ledger.signConsent(0, ledger.newConsent(0, 2)), leaveAdvice)
 			ledger.endForChange()
 			test.continueFirst(ledger)
 			ledger.requireOutcome(0, ledger.signConsent(0, ledger.newConsent(0, 2)), test.expected)
