@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three alternating runs of three rounds on 32 idle AMD EPYC cores. Each cell is the range of nine rounds, and each pair of rows had its own machine.
+Three alternating runs of three rounds on 32 idle AMD EPYC cores. Ranges are of nine rounds, and each pair of rows had its own machine.
 
 | Commit | Each run's median `round_s` | `close_s` | Core-seconds | The runner's | The busiest validator's |
 |---|---|---|---|---|---|
@@ -10,8 +10,10 @@ Three alternating runs of three rounds on 32 idle AMD EPYC cores. Each cell is t
 | 754a0629, before | 11.72, 11.59, 10.28 | 1.86 to 2.27 | 278 to 320 | 82 to 107 | 3.5 to 4.1 |
 | 1aee754 | 8.15, 7.94, 7.45 | 1.40 to 1.89 | 220 to 254 | 51 to 61 | 3.0 to 3.5 |
 | ac1dbc39, after | 7.90, 7.77, 8.23 | 1.75 to 2.04 | 212 to 247 | 41 to 51 | 3.1 to 3.4 |
+| 1aee754 | 8.03, 7.24, 7.38 | 1.37 to 1.84 | 208 to 255 | 49 to 60 | 2.8 to 3.6 |
+| 50cc0d14, a repetition | 7.62, 7.59, 7.72 | 1.65 to 1.97 | 213 to 238 | 41 to 51 | 3.0 to 3.3 |
 
-The ratio of the medians went from 1.33 to 0.99. **The close is still 0.3 s slower.** Profiles of both versions showed four causes:
+The ratio of the medians went from 1.33 to 0.99 and 1.03, both within the release's range. **The close is still 0.3 s slower.** Profiles of both versions showed four causes:
 
 - Protocol 5 gives each workstation 16 [neighbors in its own hospital](connectivity-rule.md), beside 59 others. That is 27% more key agreements in masking and unmasking, and it stays.
 - The runner had lost its reserve of 2 MiB for each workstation, which took 48 GB at 24,000.
