@@ -45,5 +45,5 @@ Counting an empty row as a patient, as pandas does, would have been as silent as
   one is shown only where the noise has raised the number at risk. That was [fixed later](queries.md#small-groups).
 - An export without a small cell is exact, so two questions with close edges can differ by one patient. The manual says so.
 - A German `1.234` reads as 1.234 without `--decimal-mark`, and a row of totals within the bounds counts as a patient.
-- Both open issues of [the review](review-of-studies.md#open) stay. A deadline needs a due time for a study without a task. Binding a cohort at a hospital's consent
+- Both open issues of [the review](review-of-studies.md#fixed-later) stay. A deadline needs a due time for a study without a task. Binding a cohort at a hospital's consent
   needs a record of withdrawn consents, because a hospital can leave during the release, and a new oracle in the simulator. Neither is a small change of the state machine.
