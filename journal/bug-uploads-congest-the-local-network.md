@@ -25,7 +25,7 @@ in network namespaces on one machine with a load average of 220 to 500. The link
 
 A fixed limit of 64 is no fix: 400 workstations with 10 Mbit/s each would need 112 s instead of 16 s.
 
-## The fix
+## The first fix
 
 | Part | Rule |
 |---|---|
@@ -67,13 +67,13 @@ Separate slow links pay 2 to 3 s for the first samples. In the test's model, 400
 - **That an upload's rate shows competition.** The first rule grew only while the mean rate stayed within a sixth of its best. Real TCP is noisier, and the slow links took 41 s.
 - **That an MTU of 1,500 avoids the fault.** There the failover at three quarters of the phase did the damage.
 - **That a minimum of 12 is safe.** The bounds cover 16 faulty workstations, which could feign a congestion and then trickle in every slot. `TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink` shows that.
-  More than 23 can still do so, and delay their own hospital.
+  More than 23 could still do so, until the second fix.
 - Probing again at 80% of the peak rate instead of 50% did not help mixed links, and let noise start all 400 in the model.
 
 
 ## On 120 machines
 
-**`ten-times` with its workstations on second machines still fails its check.** Those links are tunnels that carry about 2 Gbit/s and lose about 30% of the packets when full. At 1 Gbit/s the uploads alone would need 61 s.
+**With that fix, `ten-times` with its workstations on second machines still failed its check.** Those links are tunnels that carry about 2 Gbit/s and lose about 30% of the packets when full. At 1 Gbit/s the uploads alone would need 61 s.
 
 | Build | Workstations' cores | `round_s` | Credits lost of 45,600 |
 |---|---|---|---|
@@ -92,10 +92,66 @@ The first run's logs were not kept. Its single losses fit a fault that the names
 The second run had no such single loss. The median hospital ended 5 s after the deadline of 45 s, and two were still uploading 20 to 27 s after it, beyond their bound of 19 s. Their gateways had then used their last batch.
 That is the stated limit of credit under overload, and a longer `submit_timeout` is the remedy, which was not run.
 
-**What still binds.** The logs have 13,800 connections that ended at the gateway, 12,500 silences of the own gateway and 6,300 attempts at another hospital. A workstation that hears nothing for 3 s gives up its partial upload,
+**What still bound it.** The logs have 13,800 connections that ended at the gateway, 12,500 silences of the own gateway and 6,300 attempts at another hospital. A workstation that hears nothing for 3 s gives up its partial upload,
 and may send the next one over the same link. So the product adds load to such a link, and a run cannot separate that from the tunnel's retransmissions. Resuming an upload at its offset, or pacing it at a rate that the gateway states, would avoid both. Neither is built.
 
 ## Question for 15 machines
 
 One machine's `tbf` queue does not lose packets as those tunnels do. At which number of connections and window do they begin to lose, how much of the 12 GB is TCP's retransmission,
 and does the changed gateway avoid that in the copy of `ten-times` with 7 hospitals? That copy needs two machines for each hospital, and one for the merge.
+
+Plain TCP with transfers of 20 MB, for 3 s on each of seven tunnels. The loss is estimated from the retransmitted segments, at 60 KB each.
+
+| Transfers at once | `SO_RCVBUF` | Median Gbit/s | Loss, about |
+|---|---|---|---|
+| 8 | Automatic | 2.4 | 10% |
+| 24 | Automatic | 2.3 | 25% |
+| 64 | Automatic | 2.3 | 45% |
+| 24 | 128 KiB | 2.2 | 4% |
+| 64 | 128 KiB | 2.2 | 20% |
+| 24 | 64 KiB | 1.9 | 0 on most |
+
+So there were two causes. **The windows overflow the queue at any useful number of connections,** and retransmissions explain most of the excess bytes. The silences fit lost acknowledgements of heartbeats.
+**And the bound had no time for the queue.** A machine that loses half of its cores carries 0.6 Gbit/s, and needs 98 s, while the last batch was due after 56 s. No resumption or failover rule can fix that.
+
+## The second fix
+
+| Part | Rule |
+|---|---|
+| Window | An own upload beside 8 others gets an `SO_RCVBUF` of 64 KiB, if its least round trip is at most 20 ms |
+| Congestion | A gap of 200 ms is a stall, if the reference rate gives 512 KiB in it. After a congestion, a low total no longer lowers the reference |
+| Size | A hospital with fewer than 64 workstations in the roster has no limit and no such window |
+| Bound | H includes the quota's updates beyond 64 at 500 Mbit/s |
+| Latest start | A queued upload starts whatever the limit once the queue needs all the remaining time at that rate. So faulty workstations in all slots cost no credit |
+
+The bound gives a liar with a quota of 400 a hold of 138 s instead of 19 s. Quotas up to 64 are unchanged, and so are the figures of the close bound. It uses the quota and not the roster, because a liar fills its roster at will.
+A hospital of 400 that is silent could already add 71 s to the others' bounds at 1 Gbit/s.
+
+The copy with 7 hospitals, one run for each row. Machines differ between rows, and within one by a factor of five. Retransmissions are for one hospital and round, which has 127,000 segments.
+
+| Step | `ingest_s` | Failed attempts in a round | Retransmissions, thousands | Credits lost |
+|---|---|---|---|---|
+| 754a0629, two runs | 56.8, 39.3; 55.9 | 577; 789 | 52 to 70 in the second | None |
+| The window alone, starting at 24 and without a rule for congestion | 42.4 | 812 | 13 to 82 | None |
+| The finer stall without the window | 39.6 | 180 | 45 to 71 | None |
+| Both, up to a round trip of 5 ms | 44.7 | 32 | 2 to 41 | None |
+| Both, up to 20 ms | 58.8 | 1 | 4 to 13 | None |
+| Starting at 64, with a bound at 1 Gbit/s, on slower machines | 69.9, 61.4 | 58 | 7 to 26 | None |
+| The same, beside a machine that lost half of its cores, two runs | 98.6; 95.8 | 181; 182 | 4 to 33 | None |
+| **Final** | **38.3, 36.7** | 3 in both | 7 to 14 | None |
+| 754a0629, with links of 700 Mbit/s, 900 with 5% loss, and one with 15% loss | Not kept | 5,618 | 58 to 121 | **Over 249** |
+| **Final,** with those and a link of 450 Mbit/s | 137.6 | 56 | 9 to 34 | **None** |
+
+The window gains no throughput, and has a cost where the processor binds. `large-hospital` without dropouts on one machine took a mean `ingest_s` of 13.0 s before and 13.9 s after,
+in 36 rounds each, alternating on six machines. The builds also differ in other commits. A seventh machine exceeded the 40 s allowed for a run with both builds.
+The runs in namespaces, with separate slow links, were not repeated.
+
+What failed:
+
+- **A limit from rates alone.** The first samples understate the reference, and each dip of the link lowered it, so 100 to 260 uploads ran.
+- **A threshold of 5 ms.** The least round trip of a loaded machine's connections was up to 21 ms.
+- **Starting at 24** was best on the tunnels, but took up to 1.75 times as long for mixed links in the test's model.
+- **A buffer of 128 KiB** was no faster, and mostly retransmitted more.
+- **A bound at 1 Gbit/s** left the slowest machine only 17 s.
+
+Resumption was not built, because few uploads are now repeated. A network that outlasts the bound still loses credit, here below about 350 Mbit/s. `TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` expects that.
