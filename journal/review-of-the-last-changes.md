@@ -33,3 +33,6 @@ The command of the one that new terms had voided failed with the ledger's reason
 | The examples, the demo and `synthetic` | Stricter: they require the plain mean, and lose less accuracy | |
 | `packValues`, `SumVectors`, the quantile table, the accounting in `private_patients` | Deleted with their code | |
 | `starvation_test.go` | Moved. The phase may now last until the gateway's bound | |
+| `TestSurvivorsReleaseNoShareUnderASecondClosure` replaces an expected failure | Stricter: one validator's release fails it, and it has two more cases | |
+| `TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink` has a hospital of 64 | As strict: smaller ones have no limit now | It fails without the slots for 24 workstations |
+| `fleet.TestReserveIsBoundedWithManyWorkstations` expects 5 GiB instead of 96 MB | It follows the runner's restored reserve, and is still exact | |
