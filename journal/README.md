@@ -200,6 +200,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Final runs on 60 machines](final-runs.md) | |
 | [Runs of protocol 4 on one machine](protocol-4-runs.md) | |
 | [Runs of protocol 5 on one machine](protocol-5-runs.md) | |
+| [The final runs of protocol 5](protocol-5-final-runs.md) | |
 | [Review of four loosened tests](review-of-loosened-tests.md) | |
 | [Review of the tests that changed with studies](review-of-tests-changed-for-studies.md) | |
 | [Review of the changed pacing test and promise checks](review-of-pacing-and-promise-checks.md) | |
