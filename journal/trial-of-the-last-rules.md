@@ -50,7 +50,7 @@ If that delay grows in proportion, a snapshot of some 500 MB reaches the 5 s of 
 | A 16th study with `retained_rounds=4096`, beside one with 16 | Refused, with the sum, the limit and the remedy |
 | A study whose rounds abort, and study 0 | `doctor` warns at a validator and at a member. For the former, both export the same count of unpublished rounds |
 | A round that must abort, with all validators killed every 3 s for 55 s | Two such rounds ended. Before f2d78107, none did |
-| A hospital of 80 agents with a million parameters, 16 of them paused at a time for 1 or 5 s in the last 12 rounds | 20 of 21 rounds credited all 86. In the other, four agents missed the check-in of 5 s |
+| A hospital of 80 agents with a million parameters, 16 of them paused at a time for 1 or 5 s, during 45 s of the run | 20 of 21 rounds credited all 86. In the other, four agents missed the check-in of 5 s |
 
 Not tried: the limit on the names in consents, which takes 81 studies, the 7 days of a query with noise, and the upload queue on a congested link.
 
