@@ -180,6 +180,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A model's trial of queries](trial-of-queries.md) | |
 | [A model's trial of studies and the tools](trial-of-studies-and-tools.md) | |
 | [A model's trial of the last rules of protocol 5](trial-of-the-last-rules.md) | |
+| [A model's trial of studies, queries and the halt under faults](trial-of-studies-under-faults.md) | |
 | [A model review of governance, operators, invitations, spooling and witnesses](review-of-operator-paths.md) | |
 | [A model review of noise, votes, unmasking and replaced tests](review-of-noise-and-replaced-tests.md) | |
 | [A model review of backoff, readiness and early repair](review-of-backoff-and-early-repair.md) | |

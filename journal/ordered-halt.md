@@ -39,4 +39,4 @@ No later release exists, so none of this is tested.
 
 `internal/node/upgrade_halt_test.go` has a validator five rounds behind, a wiped one, a power loss on all, a faulty one,
 an investigation, a standby and two studies. `TestResultOutlastsAHalt` gets credit for a model that was trained before the halt.
-`cmd/fedledger/testdata/upgrade_halt.sh` runs the documented commands on processes. The simulator draws no halt.
+`cmd/fedledger/testdata/upgrade_halt.sh` runs the documented commands on processes, and [a trial](trial-of-studies-under-faults.md) added studies, members and load. The simulator draws no halt.
