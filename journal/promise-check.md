@@ -414,3 +414,74 @@ so a generated schedule with members can fail on this. Asking f+1 validators wou
 The twelve scenarios ran once each on 725268c, three at a time, and once each on e53a6ec, four at a time. All shared 4 cores, on a machine
 with a load of 120 to 310. Both passes gave the same verdicts: the runner and `promisecheck` passed all twelve, and the outside checker eleven.
 It again refused `close_s` = 0 in round 3 of `all-crash`. On e53a6ec, all 56 rounds were published, with 4,684 receipts, and the longest close with a quorum took 12.8 s.
+
+## The check of protocol 5
+
+**Method.** A model that wrote none of the product ran 30 cases on 8 to 16 cores of one machine. Other work gave the last pass a load of 190 to 420.
+**No run broke a promise.** Several studies, queries and the ordered halt are not part of this check.
+
+- **21 cases with real clients** use a harness from outside this repository, with 4, 7 or 13 validators, members and standbys. The clients are the
+  `workstation` library and agent processes. For two minutes it kills, pauses, cuts off, wipes and rolls back servers, and kills agents. Its faults are
+  random and have no seed, so each pass draws new ones. A Python script with no product code verifies signatures, proofs and models in all but the
+  two cases that change the validators or the policy. Those have only the harness's checks, which use the product's verification of signatures.
+- **9 cases with liars** use the scenario runner and `promisecheck`: `relay-liars`, three of `scenarios/combined`, and five new ones with relays,
+  packing, `cohort` and `differential`.
+
+In the cases that train, each client adds a vector of signs that its name and the model determine. The script subtracts the weighted mean of the credited
+vectors from the model's step, and projects the rest on each workstation's vector. That finds one missing or doubled update also under packing and noise.
+The bytes from a member to each validator show whether it used relays. With 100,003 packed parameters it did not, because its direct delivery takes
+under 1 s, so cases with 300,007 and 2,000,003 were added.
+
+### The promises
+
+| Promise | From a record |
+|---|---|
+| A receipt has q signatures, and survives crashes of all servers beside f lost disks | Yes. A kill keeps the page cache, so not the sync before a signature |
+| One log, also in a split, beside equivocators and across changes of validators | Yes |
+| One credit in a round; a retry gets the same entry, and a replay nothing; only under the own signature | Yes |
+| An outcome that the library or an agent reports agrees with the log, also after a restart | Yes |
+| The aggregate is the sum of the credited updates, packed or not; withheld or altered bytes do not count | Yes |
+| The model moves by the weighted mean, and clients and exports get the certified one | Yes, with `fedavg` and one F32 tensor |
+| Garbage is skipped, and only its source is guilty; only equivocators are accused | Yes |
+| Too few survivors abort the round, and a release spans enough hospitals | Counts and the unchanged model; shares only in the runner's cases. Not the neighbor graph |
+| Under `cohort`, each release has the whole cohort and its first weights | Yes |
+| Under `differential`, each release has its noise and is charged, and neither the ledger nor a client exceeds its budget | Yes, with `privacy_unit=workstation` and `round_rho=100`. The variance, not the distribution |
+| No workstation takes part under a policy that its hospital has not accepted | Yes, with an honest quorum |
+| A punctual workstation is credited: by its validator, its standby, a member's gateway or another hospital, and after a loss of quorum | Yes |
+| Faulty relays cost only time; faulty members and standbys fork no log, double no credit and alter no sum | Yes |
+| A round ends within the close bound, and does not fail | Against 2·G + 4·L, or G + 4·L in the runner's cases, with small models |
+| Statements equal the log | Yes |
+| No f hospitals learn an update; members get no share; shares leave for one credited set only | **No.** Packages `privacy` and `node` |
+| Clocks, the weight cap, norm limits and repetitions under attack | **No.** Package `round` |
+| Corrupt files, a quorum's loss of data, ended epochs, witnesses, unknown keys, floods and quotas | **No.** Their packages' tests. Only torn write-ahead logs were injected |
+
+**The checkers can fail.** The script reported each of seven altered records: a doubled credit, a deleted one, one differing log, a receipt that lacks one
+signature, a false refusal, and a packed and a noisy model without one update. `promisecheck` reported one changed byte of an aggregate.
+
+### Runs
+
+| Commit | Server faults; agent kills | Rounds published; aborted | Receipts checked, with repeats | Agents' credits | Cases that passed |
+|---|---|---|---|---|---|
+| 754a062 | 1,091; 197 | 229; 49 | 10,401 | 806 | 29 of 30 |
+| f2d7810 | 1,022; 192 | 227; 50 | 10,659 | 817 | 28 of 30 |
+| aeef1cc, after the last fixes | 1,019; 200 | 215; 57 | 10,022 | 786 | **30 of 30** |
+
+The counts are of the 21 cases. The other nine published 35 rounds with 1,702 credits in each pass. Their 52 correct workstations' rounds without a receipt were
+all of lying members, or of a hospital whose validator and standby were both faulty. Most aborts are of the setup, before any check-in, or are provoked by dropouts.
+
+On aeef1cc, all 6,706 attempts that the guarantees cover got their credit. A packed step's squared error was at most 0.19%, and the noise had 0.994 to 1.01 of its
+variance. The longest close took 20.8 s. That pass happened to draw no change of validators, so one more run drew only those: it passed, with 7 changes and 16 published rounds.
+
+The three failures were errors of the harness. A second model read each replacement and found it as strict.
+
+| Pass | Report | Cause |
+|---|---|---|
+| First | Punctual workstations without credit | Their own budgets had paid for an aborted round, as documented. The check now excuses a refusal only for a spent budget |
+| Second | The same, after 9 uploads of 10 | A client charges on top of the ledger's total, so a missed round saves nothing. The manual lacked that, and now says it |
+| Second | Two agents did not exit within 82 s | The harness started them a minute late, because it waited for a phase of a paused round |
+
+**Observations.**
+
+- In the first pass one close took 41.6 s, against a bound of 55 s. It had 70% dropouts, and a gateway failed every few seconds. That fits two bounds H, but was not traced.
+- After one aborted round under `differential`, the clients' budgets end a round before the ledger's. In one run the ledger then aborted each round for lack of check-ins, and did not pause.
+- With `--last-round N`, an agent that has a record of a later, paused round waits for that round's result before it exits: by the code, twice for 20 s.
