@@ -198,7 +198,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Liars that coordinate](coalition.md) | |
 | [Schedules and scenarios on the final protocol](final-check.md) | |
 | [Scripted runs with real agents and power cuts](scripted-fault-runs.md) | |
-| [200,000 schedules](final-sweep.md) | |
+| [200,000 schedules, and 20,000 on protocol 5](final-sweep.md) | |
+| [The reproductions of earlier faults on protocol 5](earlier-reproductions.md) | |
 | [Final runs on 60 machines](final-runs.md) | |
 | [Runs of protocol 4 on one machine](protocol-4-runs.md) | |
 | [Runs of protocol 5 on one machine](protocol-5-runs.md) | |

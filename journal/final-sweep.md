@@ -1,4 +1,4 @@
-# 200,000 schedules
+# 200,000 schedules, and 20,000 on protocol 5
 
 `tools/sweep.sh` ran on aa8d687, on 20 machines of 8 cores, for about 24 core-hours. One shard was cut off near its end, so between
 190,001 and 200,000 schedules ran. 51 failed. None had a fork, a wrong sum, a double credit or an exposed update.
@@ -88,3 +88,42 @@ epoch, so it stays. Credit after such a failover is not promised, but the check 
 **"verify a receipt"** (139195 and 49795) was an error of the simulated client. One operation learned of epoch 2 while the answer to another, with a
 checkpoint of epoch 1, was pending. The real client verifies within its attempt and asks again; the simulated one failed the schedule. It now asks again
 too, but only if the proof is valid in the epoch that its request stated. Both seeds take that path once, and pass.
+
+## 20,000 new seeds on protocol 5
+
+`tools/sweep.sh` had no schedule with `--studies`, `--policy` or `--relays`, and fixed seeds. It now crosses each kind of schedule with each feature,
+and takes a first seed. The sections above used its earlier mix.
+
+`tools/sweep.sh 0 1 60000001` ran once on aeef1ccb, with the seeds 60000001 to 60020000, which no earlier run had used. **None failed.**
+It took 1.93 core-hours, and 14 minutes at the lowest priority on 32 cores with a load average of 110 to 280.
+
+| Flag | Schedules | Core-seconds each |
+|---|---|---|
+| `--short` | 9,935 | 0.10 |
+| `--coalition` | 2,556 | 0.60 |
+| `--standbys` | 2,000 | 0.43 |
+| `--stalls` | 1,000 | 0.83 |
+| `--members` | 500 | 1.1 |
+| `--growth` | 500 | 1.7 |
+| None of these six | 3,509 | |
+| `--links` | 3,400 | 0.29 |
+| `--packed` | 3,300 | 0.31 |
+| `--relays` | 2,860 | 0.32 |
+| `--studies` | 369 | 4.0 |
+| `--investigations` | 144 | 2.8 |
+| `--policy differential`; `cohort`; `refusal`; `repeats` | 364; 260; 240; 260 | 1.2; 0.88; 1.1; 1.0 |
+| `--validators` 4; 5; 6; 7 | 18,438; 340; 420; 740 | 0.29; 0.88; 0.31; 1.2 |
+| `--validators` 10; 16; 22; 60 | 55; 4; 2; 1 | 2.9; 8.3; 12; 52 |
+
+92% of the schedules have 4 validators and 2% have studies, which is the price of the CPU budget. Rehearsals with other seeds and mixes came first:
+
+| Commit | Seeds within 20,000 from | Schedules | With `--studies` | Failures |
+|---|---|---|---|---|
+| 754a0629 | 52000001 | 6,740 | 232 | 0 |
+| e4347f4b | 53000001 | 2,337 | 317 | 0 |
+| afc3429c | 54000001 | 10,037 | 197 | 1: [restart loops kept an idle round open](bug-restart-loops-keep-an-idle-round-open.md) |
+| f2d78107, with its fix | 55000001 | 9,963 | 172 | 0 |
+| 50cc0d14 | 56000001 | 2,325 | 309 | 0 |
+| 1823f092 | 57000001 | 2,374 | 341 | 0 |
+
+The CPU time of a flag varied by a factor of 2 between these runs. `make test-upgrade` passed on aeef1ccb for all four releases.
