@@ -139,8 +139,8 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestQueryHasOneRelease"},
 }, {
 	name: "terms: exact queries overlap", file: "governance/query.go",
-	original:    "if index >= 0 && !slices.Equal(other.ListCohort(), cohort) {",
-	replacement: "if index >= len(hospitals) && !slices.Equal(other.ListCohort(), cohort) {",
+	original:    "if index < 0 || slices.Equal(other.ListCohort(), cohort) {",
+	replacement: "if index < len(hospitals) || slices.Equal(other.ListCohort(), cohort) {",
 	detectors: []string{
 		"round.TestCohortsOfExactQueriesAreIdenticalOrDisjoint",
 		"testing/privacy.TestLeadSubtractsTwoQueries",
