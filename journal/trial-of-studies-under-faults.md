@@ -1,7 +1,7 @@
 # A model's trial of studies, queries and the halt under faults
 
 Earlier [fault runs of studies](study-runs.md) had no queries, trainers, standbys or real agents, and the [ordered halt](ordered-halt.md) had run on processes only with one study.
-A model that had written none of the code followed the manual. Its scripts are in `tools/study-trial`.
+A model that had written none of the code followed the manual. Its scripts are in `python/tests/study_trial`.
 
 ## Setup
 

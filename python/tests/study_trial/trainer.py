@@ -7,8 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-import fedledger
 import numpy as np
+
+import fedledger
 
 STEP_NORM = 0.5
 

@@ -5,9 +5,10 @@ import functools
 import json
 from pathlib import Path
 
-import fedledger
 import numpy as np
 from consortium import STATISTICS, create_model, get_json, list_settings, record, run_command, run_parallel
+
+import fedledger
 
 PARAMETER_COUNT = 20_011
 TIMEOUTS = "check_in_timeout=3s submit_timeout=8s"

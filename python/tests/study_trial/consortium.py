@@ -14,8 +14,9 @@ import time
 import urllib.request
 from pathlib import Path
 
-import fedledger
 import numpy as np
+
+import fedledger
 
 TRAINER = str(Path(__file__).resolve().with_name("trainer.py"))
 STATISTICS = [sys.executable, "-c", "import fedledger.statistics as s; s.main()"]
