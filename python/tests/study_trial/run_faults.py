@@ -1,8 +1,9 @@
 """Runs five studies and four queries on 7 validators, 2 members and 2 standbys, while nodes fail.
 
-It needs root, nft, and fedledger and its Python package with the extra `statistics`. In an empty directory:
+It needs root, nft, and fedledger and its Python package with the extra `statistics`. In an empty directory,
+with TRIAL as the directory of this file:
 
-    unshare --net python TOOLS/run_faults.py && python TOOLS/check.py . --mutations
+    unshare --net python TRIAL/run_faults.py && python TRIAL/check.py . --mutations
 """
 
 import time
