@@ -165,3 +165,5 @@ The other two scenarios are meant for 13 machines. On 8 cores of an overloaded o
 |---|---|---|---|
 | `upload-floods` | `round_s` of 32 s | 77 s, a ratio of 2.4. The uploads were held for 34 s after the deadline, against 5 s | None lost |
 | `handshake-floods` | 15 to 17 s between openings | 44 to 65 s. The flooders try 48,000 connections a second on the same cores | None lost in 10 rounds. A timeout of 7 minutes ended the run before its checks |
+
+The miss of `upload-floods` is therefore not the known issue: it held the uploads, not check-in. Which gateway held them, and why, was not traced.

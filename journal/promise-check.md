@@ -484,4 +484,5 @@ The three failures were errors of the harness. A second model read each replacem
 
 - In the first pass one close took 41.6 s, against a bound of 55 s. It had 70% dropouts, and a gateway failed every few seconds. That fits two bounds H, but was not traced.
 - After one aborted round under `differential`, the clients' budgets end a round before the ledger's. In one run the ledger then aborted each round for lack of check-ins, and did not pause.
-- With `--last-round N`, an agent that has a record of a later, paused round waits for that round's result before it exits: by the code, twice for 20 s.
+  The manual states that limit, and `agent.TestRoundsAbortOnceAnAbortedRoundHasSpentTheAgentsBudgets` reproduces it.
+- With `--last-round N`, an agent that has a record of a later, paused round waits for that round's result before it exits: by the code, twice for 20 s. It is a [known issue](../docs/known-issues.md).

@@ -78,4 +78,4 @@ The largest autocorrelation among 500,000 lags was 4.7, and that of the squares 
 
 - Once too many agents have spent their budgets on aborted rounds, `default` aborts each round while the ledger has budget left. `model history`, the metrics and the agents say why. `doctor` reported nothing at 754a0629, and now names the aborts.
 - With one trainer at a time, a Python command that took 3 s to start made its workstation miss another study's check-in of 3 s, more often at a higher load. The manual states that wait.
-- From the code, an agent gives the reason "the round ended before the roster arrived" also if it has the roster, and its trainer returns just as the round ends. One of the two violations has that reason.
+- From the code, an agent gives the reason "the round ended before the roster arrived" also if it has the roster, and its trainer returns just as the round ends. One of the two violations has that reason. A test reproduces it, and it is a [known issue](../docs/known-issues.md).

@@ -17,6 +17,7 @@ next multiple of the period after that time, so no round ended, and no proposal 
 
 The time moves back only by more than 5 minutes, so that correct clocks never do it and statements become final. Ages
 that depend on it (of a share key, a paused round and the trusted state) are absolute values.
+A query's wait for joins instead ends once the time is before its start, which is a [known issue](../docs/known-issues.md).
 
 ## Statements
 

@@ -2,6 +2,7 @@ package round_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -292,6 +294,23 @@ func TestSilentParticipantStopsNoQueryWithNoise(t *testing.T) {
 	ledger.advanceTime(time.Millisecond)
 	ledger.endForChange()
 	ledger.publishRound(1)
+}
+
+func TestCorrectionOfTheAgreedTimeDoesNotEndTheWaitForJoins(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.advanceTime(time.Hour)
+	ledger.applyChange(newQueryChange("ages", []int{0, 1, 2, 3}, true))
+	ledger.joinStudy(1, 0, 1, 2)
+	ledger.endForChange()
+	requireEqual(t, "the task before the correction", ledger.getStudy(1).Task.Number, 0)
+	ledger.advanceTime(-10 * time.Minute)
+	ledger.endForChange()
+	knownissue.ExpectFailure(t, "an agreed time before a query's creation ends its wait for joins", func() error {
+		if number := ledger.getStudy(1).Task.Number; number != 0 {
+			return fmt.Errorf("the query has task %d, expected none for 7 days", number)
+		}
+		return nil
+	})
 }
 
 func TestUnjoinedQueryOfALeadBlocksNoOtherCohort(t *testing.T) {

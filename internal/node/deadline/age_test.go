@@ -1,12 +1,14 @@
 package deadline_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -14,7 +16,14 @@ import (
 // requireRoundEndInRestartLoop restarts two validators every 2 s, so that no quorum runs for longer than that.
 func requireRoundEndInRestartLoop(t *testing.T, cluster *nodetest.Cluster) {
 	t.Helper()
-	const restartInterval, restartCount = 2 * time.Second, 20
+	if err := runRestartLoop(cluster, 2*time.Second); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// runRestartLoop restarts two validators at each restartInterval, and returns an error if the round lasts 40 s.
+func runRestartLoop(cluster *nodetest.Cluster, restartInterval time.Duration) error {
+	restartCount := int(40 * time.Second / restartInterval)
 	firstRound := cluster.Validators[0].Node.GetStatus().Round
 	for range restartCount {
 		for _, validator := range cluster.Validators[1:3] {
@@ -23,10 +32,10 @@ func requireRoundEndInRestartLoop(t *testing.T, cluster *nodetest.Cluster) {
 		}
 		cluster.RunFor(restartInterval)
 		if cluster.Validators[0].Node.GetStatus().Round > firstRound {
-			return
+			return nil
 		}
 	}
-	t.Fatalf("round %d is open after %d restarts, expected its end", firstRound, restartCount)
+	return fmt.Errorf("round %d is open after %d restarts, expected its end", firstRound, restartCount)
 }
 
 func TestRestartsDoNotProlongAnIdleRoundBesideAFaultyBusyGateway(t *testing.T) {
@@ -46,12 +55,27 @@ func TestRestartsDoNotProlongAnIdleRoundBesideAFaultyBusyGateway(t *testing.T) {
 	requireRoundEndInRestartLoop(t, cluster)
 }
 
-func TestRestartsDoNotProlongARoundWithTooFewEnrolledWorkstations(t *testing.T) {
-	t.Parallel()
+func startRoundWithTooFewEnrolledWorkstations(t *testing.T) *nodetest.Cluster {
 	cluster := nodetest.NewCluster(t, 4, 1)
 	cluster.Validators[2].SubmitAction(&governance.Action{Revoke: []string{"workstation-2"}})
 	cluster.Validators[3].SubmitAction(&governance.Action{Revoke: []string{"workstation-3"}})
 	cluster.RunFor(2 * time.Second)
 	cluster.CheckIn(cluster.Workstations[:2]...)
-	requireRoundEndInRestartLoop(t, cluster)
+	return cluster
+}
+
+func TestRestartsDoNotProlongARoundWithTooFewEnrolledWorkstations(t *testing.T) {
+	t.Parallel()
+	requireRoundEndInRestartLoop(t, startRoundWithTooFewEnrolledWorkstations(t))
+}
+
+func TestRestartsWithinASecondDoNotProlongARound(t *testing.T) {
+	t.Parallel()
+	cluster := startRoundWithTooFewEnrolledWorkstations(t)
+	node := cluster.Validators[0].Node
+	firstRound := node.GetStatus().Round
+	knownissue.ExpectFailure(t, "a process that runs for less than 1 s saves no age", func() error {
+		return runRestartLoop(cluster, 900*time.Millisecond)
+	})
+	cluster.WaitUntil("the next round", func() bool { return node.GetStatus().Round > firstRound })
 }

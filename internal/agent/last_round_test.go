@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/testing/knownissue"
+)
+
+func TestRecordAfterTheLastRoundDoesNotDelayTheExit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, longTimeout, longTimeout)
+		cluster.applyChange(governance.Change{Kind: governance.PauseTraining})
+		const pausedRound = 2
+		stopAgent := cluster.startAgent(0)
+		waitUntil(t, "the paused round has a record", func() bool {
+			record, _ := cluster.getDirectory(0).LoadRecord(pausedRound)
+			return record != nil
+		})
+		stopAgent()
+		startedAt := time.Now()
+		requireNoError(t, Run(t.Context(), Options{
+			Directory: cluster.getDirectory(0), LastRound: pausedRound - 1, Stdout: io.Discard, Stderr: io.Discard,
+			listen: cluster.newTrainerListener(0),
+		}))
+		knownissue.ExpectFailure(t, "the agent waits for the result of a round after LastRound", func() error {
+			if delay := time.Since(startedAt); delay >= backlogTimeout {
+				return fmt.Errorf("the agent exits after %v, expected less than %v", delay, backlogTimeout)
+			}
+			return nil
+		})
+	})
+}

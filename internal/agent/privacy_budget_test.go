@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"testing"
+
+	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/workstation"
+)
+
+// The ledger does not know the agents' own budgets, so it treats a workstation without one as absent.
+func TestRoundsAbortOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const uploaderCount, lastRound = 2, 4
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+			const roundRho = differential.One / 100
+			settings.Privacy, settings.PrivacyUnit = membership.PrivacyDifferential, differential.Workstation
+			settings.ClipNorm, settings.NormLimit, settings.NoiseSurvivorFraction = 1, 0, differential.One/2
+			settings.RoundRho, settings.MaxRho = roundRho, 2*roundRho
+		})
+		for index := range hospitalCount {
+			cluster.startAgent(index)
+			if index < uploaderCount {
+				cluster.startTrainer(index)
+			} else {
+				cluster.newSocketClient(index).requireTask(t, 1)
+			}
+		}
+		if result := cluster.waitForRecord(0, 1, workstation.OutcomeFinalized, "").Result; !result.IsAborted() {
+			t.Fatalf("the result of round 1 is %+v, expected an abort", result)
+		}
+		for index := uploaderCount; index < hospitalCount; index++ {
+			cluster.startTrainer(index)
+		}
+		if result := cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "").Result; !result.IsPublished {
+			t.Fatalf("the result of round 2 is %+v, expected a release", result)
+		}
+		for round := uint64(3); round <= lastRound; round++ {
+			result := cluster.waitForRecord(0, round, workstation.OutcomeRefused, "0 rounds remain").Result
+			if !result.IsAborted() {
+				t.Fatalf("the result of round %d is %+v, expected an abort", round, result)
+			}
+		}
+	})
+}
