@@ -26,6 +26,8 @@ func TestStandbyFaultsCostNoCredit(t *testing.T) {
 	faultsByName := map[string]string{
 		"silent validator": `{"kind":"silent","validators":[0],"round":2,"phase":"submit","delay_s":0.1}`,
 		"lying validator":  `{"kind":"corrupt_data","validators":[0],"round":1,"phase":"check_in","delay_s":0}`,
+		"withholding validator": `
+			{"kind":"withhold_data","validators":[0],"round":1,"phase":"submit","delay_s":0}`,
 		"race": `
 			{"kind":"pause","validators":[1],"round":2,"phase":"submit","delay_s":0.2,"duration_s":1.1}`,
 		"partition": `

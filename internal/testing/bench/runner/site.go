@@ -20,6 +20,7 @@ import (
 	"tavora.example/fedledger/internal/testing/bench/injector"
 	"tavora.example/fedledger/internal/testing/bench/monitor"
 	"tavora.example/fedledger/internal/testing/bench/record"
+	"tavora.example/fedledger/internal/testing/bench/scenario"
 )
 
 const watchdogInterval = 250 * time.Millisecond
@@ -190,9 +191,19 @@ func (site *site) waitForResult(ctx context.Context, progress *monitor.Monitor, 
 	}
 	return progress.WaitUntilServed(ctx, lastRound, func(index int, isDown bool) bool {
 		if !site.isExternal {
-			return !(&record.Validator{Faults: site.injector.GetFaults(index)}).MustExport()
+			process := record.Validator{Faults: site.injector.GetFaults(index)}
+			return !process.MustExport() || site.isModelWithheld(index)
 		}
 		return isDown && !site.plan.isRestartExpected(index)
+	})
+}
+
+// isModelWithheld reports whether index is the standby of a validator that withholds data. While no client waits, a
+// standby asks only its own validator for the model.
+func (site *site) isModelWithheld(index int) bool {
+	hospital, isStandby := localcluster.SplitIndex(index)
+	return isStandby && slices.ContainsFunc(site.injector.GetFaults(hospital), func(fault record.Fault) bool {
+		return fault.Kind == scenario.WithholdData
 	})
 }
 
