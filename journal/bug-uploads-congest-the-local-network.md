@@ -155,3 +155,5 @@ What failed:
 - **A bound at 1 Gbit/s** left the slowest machine only 17 s.
 
 Resumption was not built, because few uploads are now repeated. A network that outlasts the bound still loses credit, here below about 350 Mbit/s. `TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` expects that.
+
+The [run with 60 hospitals](protocol-5-final-runs.md#60-and-120-machines) then lost no credit.

@@ -33,7 +33,7 @@ the worst machine lost 190 to 220 core-seconds of a `six-hundred` round, and the
 **`ten-times` lost no credit.** Its history has 45,631 receipts and 2,369 scripted dropouts, and no other outcome, and the runner's own checks passed.
 The checker refused the report, because the runner lists an external validator as faulty when it does not answer: three did not, for 0.2, 2.1 and 5.7 s of round 2.
 With that list emptied, it refused because no workstation of one of the three had downloaded the model, which the runner does not ask of a faulty hospital. So no run of the checker accepted it.
-The round is slower than the 107 s that lost credit, because it now waits for its slowest hospitals, whose machines lost 380 to 430 core-seconds.
+The round is slower than the 107 s that lost credit, because it now waits for its slowest hospitals. The machine of one of them lost 380 to 430 core-seconds.
 The uploads ended 71 and 58 s after the deadline, and `round_s` counts that time in both `ingest_s` and `close_s`. From the opening, the result took 130 and 117 s.
 
 **The hang** was a fault of the runner. While no client waits, a standby asks only its own validator for the model, so that the model enters the hospital once.
