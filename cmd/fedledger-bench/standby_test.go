@@ -52,6 +52,15 @@ func TestStandbyFaultsCostNoCredit(t *testing.T) {
 	}
 }
 
+func TestRunEndsWithAStandbyBehindALastingPartition(t *testing.T) {
+	t.Parallel()
+	figures, _ := runScenario(t, `"standby_gateways":true,"submit_timeout_s":6,
+		"validator_faults":[{"kind":"partition","validators":[1],"round":1,"phase":"submit","delay_s":0}]`)
+	if faulty := figures.Rounds[0].FaultyValidators; !slices.Equal(faulty, []int{1}) {
+		t.Errorf("the faulty validators are %v, expected [1]", faulty)
+	}
+}
+
 func TestLyingStandbyCostsNoCredit(t *testing.T) {
 	for _, kinds := range [][]string{
 		{"equivocate", "censor", "bad_shares"}, {"withhold_data"}, {"corrupt_data"}, {"commit_garbage"}, {"flood"},

@@ -192,18 +192,18 @@ func (site *site) waitForResult(ctx context.Context, progress *monitor.Monitor, 
 	return progress.WaitUntilServed(ctx, lastRound, func(index int, isDown bool) bool {
 		if !site.isExternal {
 			process := record.Validator{Faults: site.injector.GetFaults(index)}
-			return !process.MustExport() || site.isModelWithheld(index)
+			return !process.MustExport() || site.isStandbyWithoutSource(index)
 		}
 		return isDown && !site.plan.isRestartExpected(index)
 	})
 }
 
-// isModelWithheld reports whether index is the standby of a validator that withholds data. While no client waits, a
-// standby asks only its own validator for the model.
-func (site *site) isModelWithheld(index int) bool {
+// isStandbyWithoutSource reports whether index is a standby that shares its hospital's partition to the end, or whose
+// validator withholds data. While no client waits, a standby asks only its own validator for the model.
+func (site *site) isStandbyWithoutSource(index int) bool {
 	hospital, isStandby := localcluster.SplitIndex(index)
 	return isStandby && slices.ContainsFunc(site.injector.GetFaults(hospital), func(fault record.Fault) bool {
-		return fault.Kind == scenario.WithholdData
+		return fault.Kind == scenario.WithholdData || fault.Kind == scenario.Partition && fault.EndedAt.IsZero()
 	})
 }
 
