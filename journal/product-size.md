@@ -62,3 +62,9 @@ block can reach, except four. `TestSharedRulesOutsideTheRecordedChains` pins tho
 The remaining 8,500 lines are therefore documented features, and only dropping some would reach 62,800. The nearest
 candidates are the upgrade from formats 1 and 2 with their verification (about 3,000), the demo (2,300), member
 hospitals and standbys (over 2,500), witnesses (700) and invitations (600).
+
+## At the end of protocol 5
+
+The command above counts 111,363 lines, against 87,518 at 1aee754 and an aim of 94,018. **That aim is missed by 17,345 lines.**
+Repetition is not the cause: `dupl -t 70` finds two groups of clones in the product, both among the SIMD kernels' widths.
+The longest runs of equal lines are imports, struct fields and the frozen rules of package `migration`.

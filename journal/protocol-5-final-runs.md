@@ -107,3 +107,40 @@ Three runs of each commit alternated on an idle machine of 32 cores, each with i
 
 The first run of 1aee754 waited 1,062 s for the host. Without it, the ratio for `large-model-links` is 0.71 instead of 0.69.
 `full-count` is within the release's range, but its close is 0.3 s [slower](regression-of-full-count.md).
+
+## The outside scenarios on one machine
+
+Each ran unchanged and once on 32 cores, with the runner of 6c9fba27. **All 21 passed the runner and the checker at the first attempt,** as did `full-count` and `large-model-links` above.
+Each ran alone, except that the small runs below used the idle wait of `foundation-tenth` for its last deadline.
+
+| Scenario | `round_s` |
+|---|---|
+| `byzantine` | 18.2, 16.0, 16.0 |
+| `crashes` | 9.0, 10.1, 18.8, 17.8 |
+| `failover-burst` | 5.2 |
+| `failover-spread` | 8.8 |
+| `first-round-standby` | 0.4, 0.6, 0.5 |
+| `foundation-tenth` | 142.8, 146.0 |
+| `full-size` | 46.3, 44.1 |
+| `garbage` | 3.6, 3.4, 10.5, 10.1, 13.8, 9.6, 14.1, 8.6, 8.1, 7.8 |
+| `large-model-memory` | 24.1, 33.9 |
+| `members` | 1.7, 2.0, 2.3, 1.5 |
+| `members-bytes` | 46.8, 48.2 |
+| `members-count` | 7.0, 7.5 |
+| `mixed-links` | 14.3, 14.5 |
+| `replayed-check-ins` | 0.8, 1.2, 1.2, 3.9, 2.9, 1.1, 3.7, 2.8 |
+| `silent-links` | 2.9, 10.8 |
+| `silent-links-standby` | 3.0, 4.3 |
+| `skewed` | 7.6, 7.9, 7.1 |
+| `smoke` | 0.4, 0.5 |
+| `too-few-survivors` | 5.4, 5.5 |
+| `two-giants` | 6.7, 6.5, 6.3 |
+| `uneven-links` | 10.6, 11.3 |
+
+`full-size-silent`, `stragglers` and `weak-hospitals` would fit one machine, and ran only on 60. `full-size` took 31 to 43 s on one machine [in earlier versions](one-machine-runs.md#runs-of-e53a6ec), which did not run beside it.
+
+## Further hangs of the runner
+
+38 small scenarios tried each of 11 faults at a validator and, where it applies, at a member, with standbys or packing. 36 passed the checker.
+The other two hung, both with a partition that never heals: the runner awaited the standby behind it, because only the validator has the fault in its record.
+That standby is now exempt too, and both pass. `TestRunEndsWithAStandbyBehindALastingPartition` hung before.
