@@ -137,10 +137,19 @@ Each ran alone, except that the small runs below used the idle wait of `foundati
 | `two-giants` | 6.7, 6.5, 6.3 |
 | `uneven-links` | 10.6, 11.3 |
 
-`full-size-silent`, `stragglers` and `weak-hospitals` would fit one machine, and ran only on 60. `full-size` took 31 to 43 s on one machine [in earlier versions](one-machine-runs.md#runs-of-e53a6ec), which did not run beside it.
+`full-size-silent`, `stragglers` and `weak-hospitals` would fit one machine, and ran only on 60.
+
+**`full-size` is 15% slower than the release on one machine.** A copy with one round and a deadline of 45 s took 44.2, 41.9 and 44.4 s at 4cb3ce9c, alternating with 38.2 and 38.3 s at 1aee754,
+whose first run exceeded the 130 s allowed. The close took 14.1 to 15.4 s against 11.7 to 12.2. The model's download, which follows it, fell from 5.5 to 0.5 s. The cause was not isolated.
 
 ## Further hangs of the runner
 
 38 small scenarios tried each of 11 faults at a validator and, where it applies, at a member, with standbys or packing. 36 passed the checker.
 The other two hung, both with a partition that never heals: the runner awaited the standby behind it, because only the validator has the fault in its record.
 That standby is now exempt too, and both pass. `TestRunEndsWithAStandbyBehindALastingPartition` hung before.
+
+## An intermittent test
+
+`TestLyingStandbyCostsNoCredit/flood` failed in CI at 4cb3ce9c. Its scenario then failed in 1 of 12 runs at that commit, and in 1 of 12 at 754a0629. Every round of these 25 runs credited all 13 workstations.
+In most runs some receipt came 25 to 34 s late, and the runner ends its calls 30 s after the last round. The flooder uses the keys of its hospital's workstations, and reads no responses on some connections.
+The likely cause, which was not traced, is that those connections hold the workstation's request slots until the transport's stall timeout of 30 s. The test is unchanged.

@@ -5,7 +5,7 @@ A model tried to repeat each on one shared machine. The growth of a heap has [it
 | Observation | Attempt | Verdict |
 |---|---|---|
 | [`six-hundred` lost credits](final-runs.md) where a validator had the roster 31 s late | 7 validators, 35 members and 219 workstations at 20,000 parameters kept every promise, also with a validator paused for 31 s of a deadline of 28 s. All 600 hospitals on 10 cores took 43 GB, and did not all become ready | Not reproduced, and not excluded at full size. It fits the [open fault](bug-overload-costs-credit.md) of a hospital that alone is overloaded |
-| `TestLyingStandbyCostsNoCredit/flood` missed a receipt | 23 runs passed on one or two shared cores, in 23 to 120 s each | Not reproduced. The first run's logs are lost |
+| `TestLyingStandbyCostsNoCredit/flood` missed a receipt | 23 runs passed on one or two shared cores, in 23 to 120 s each | Not reproduced then. It [recurred](protocol-5-final-runs.md#an-intermittent-test), and is a known issue |
 | [A data race on damaged records](storage-damage.md#jobs-that-outlive-a-failed-opening) | 24 runs under the detector, three at a time on 3 cores, reported none. Three of them timed out at a load average above 300 | Not reproduced since the fix that `TestFailedOpenLeavesNoBackgroundJob` covers |
 | `TestValidatorThatMissedItsReplacementDeletesItsSecrets` hung once under load | 60 runs at 0a8fc96 and 45 at 5f15917 passed on one or two shared cores. Of 12 runs at once on one core, 11 passed in 216 to 231 s. One reached the script's timeout of 240 s in its last wait, right after the validator's start. 24 more at 28c147f passed, three at a time on one loaded core | No deadlock found, also in a reading of the shutdown, the redials, and the writes of segments and keys that race with the deletion. An overload looks like a hang in that wait, which needs 10 s of refusals. The first run's logs are lost |
 | A removed validator might not return with its old directory | It was added again after it had run through its removal, restarted, missed it, missed both changes, or got a recent genesis file. Each time it became ready, and rounds were published | It returns. `hospital init` makes the new request. A share key that this creates beside the running validator stays until its next start |
