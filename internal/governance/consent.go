@@ -43,8 +43,12 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 		executor.checkOverlap(view, hospital.Name), checkConsentSizes(view, hospital, consent))
 }
 
-// checkEvaluators requires that each workstation of consent, which joins a query, may read the models of source.
+// checkEvaluators requires that each workstation of consent, which joins a query, may read the models of source. That
+// is nil if it is deleted, which newDeletedStudy allows only once the query has ended and serves no evaluated model.
 func checkEvaluators(source *membership.Membership, hospital string, consent *membership.Consent) error {
+	if source == nil {
+		return nil
+	}
 	readers := source.Consents[hospital].Workstations
 	isOutsider := func(name string) bool { return !slices.Contains(readers, name) }
 	switch {
