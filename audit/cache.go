@@ -20,7 +20,7 @@ const cacheVersion = 3
 // compatibleCacheVersions lists, by version, the earlier ones whose values it reads, so that an upgrade needs no
 // archived segment. A version belongs here only if each prefix that it has cached is valid under the current rules and
 // gives the same value. Neither cached a prefix with an upgrade to a later protocol, nor 3.1 an open investigation.
-var compatibleCacheVersions = map[string][]string{"audit-5.3": {"audit-4.1", "audit-3.1"}}
+var compatibleCacheVersions = map[string][]string{"audit-6.3": {"audit-5.3", "audit-4.1", "audit-3.1"}}
 
 // cache holds values that follow from a verified prefix of a log, by the root of that prefix. It belongs to the user
 // and is outside the copy, so that whoever supplies a copy cannot supply the verdict on it. Each value can be computed

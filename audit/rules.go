@@ -244,7 +244,7 @@ func (state *ledgerState) upgradeProtocol(upgrade *auditlog.Upgrade) error {
 	}
 	// The upgrade from protocols 1 and 2 cancels a due investigation.
 	state.IsAfterFailure = state.IsAfterFailure && state.Protocol > 2
-	if upgrade.Protocol == firstPolicyProtocol {
+	if state.Protocol < firstPolicyProtocol && upgrade.Protocol >= firstPolicyProtocol {
 		state.Studies[0].startPolicies()
 	}
 	state.Protocol = upgrade.Protocol

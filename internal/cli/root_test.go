@@ -9,7 +9,7 @@ import (
 
 func TestCommandsReportVersionAndMistakes(t *testing.T) {
 	for _, test := range []struct{ arguments, expectedOutput, expectedError string }{
-		{"version", "protocol fedledger/5, data format 5", ""},
+		{"version", "protocol fedledger/6, data format 6", ""},
 		{"validator", "Available Commands", ""},
 		{
 			"validator start",

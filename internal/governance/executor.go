@@ -29,6 +29,8 @@ type Executor struct {
 	// foundingManifest is nil until SetFoundingManifest.
 	foundingManifest *model.Manifest
 	isProtocol3      bool
+	// isBeforeProtocol6 is set by UseProtocol5Rules.
+	isBeforeProtocol6 bool
 	// defersDepartures is set by DeferDepartures.
 	defersDepartures bool
 	isHalted         bool

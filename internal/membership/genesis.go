@@ -10,7 +10,7 @@ import (
 )
 
 // GenesisVersion is the version of new genesis files. It selects the rules under which a ledger starts.
-const GenesisVersion = 5
+const GenesisVersion = 6
 
 // FirstEpoch is the epoch of the founding validators.
 const FirstEpoch = 1

@@ -15,20 +15,20 @@ type Upgrade struct{}
 
 // Payload kinds, with the type of their body.
 const (
-	PayloadUpgrade       PayloadKind = 96 + iota // Upgrade
-	PayloadCheckIns                              // CheckInCertificate
-	PayloadRosterNotice                          // Notice
-	PayloadBatch                                 // BatchCertificate
-	PayloadDropoutNotice                         // Notice
-	PayloadRecovery                              // Recovery
-	PayloadResult                                // Result
-	PayloadEquivocation                          // Equivocation
-	PayloadGovernance                            // governance.Submission
-	PayloadIdleNotice                            // Notice
-	PayloadFailureNotice                         // Notice
-	PayloadLayerShares                           // Recovery
-	PayloadFindings                              // Findings
-	PayloadEarlyNotice                           // Notice
+	PayloadUpgrade       PayloadKind = 128 + iota // Upgrade
+	PayloadCheckIns                               // CheckInCertificate
+	PayloadRosterNotice                           // Notice
+	PayloadBatch                                  // BatchCertificate
+	PayloadDropoutNotice                          // Notice
+	PayloadRecovery                               // Recovery
+	PayloadResult                                 // Result
+	PayloadEquivocation                           // Equivocation
+	PayloadGovernance                             // governance.Submission
+	PayloadIdleNotice                             // Notice
+	PayloadFailureNotice                          // Notice
+	PayloadLayerShares                            // Recovery
+	PayloadFindings                               // Findings
+	PayloadEarlyNotice                            // Notice
 	// PayloadCheckInReference is a short form of PayloadCheckIns, with that one's signature. It is never ordered.
 	PayloadCheckInReference // CheckInReference
 )

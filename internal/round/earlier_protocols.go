@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // legacyMaxBatchBudget is layerproof.MaxBatchBudget in protocols 3 and 4.
@@ -22,6 +23,9 @@ func (snapshot *Snapshot) IsProtocol3() bool { return snapshot.Version == 3 }
 // IsBeforeProtocol5 selects the earlier form of each rule that protocol 5 has changed.
 func (snapshot *Snapshot) IsBeforeProtocol5() bool { return snapshot.Version < 5 }
 
+// IsBeforeProtocol6 selects the earlier form of each rule that protocol 6 has changed.
+func (snapshot *Snapshot) IsBeforeProtocol6() bool { return snapshot.Version < 6 }
+
 // getMaxUnloggedBytes has no limit in the protocols that logged no snapshot's size.
 func (snapshot *Snapshot) getMaxUnloggedBytes() int {
 	if snapshot.IsBeforeProtocol5() {
@@ -30,7 +34,7 @@ func (snapshot *Snapshot) getMaxUnloggedBytes() int {
 	return MaxUnloggedSnapshotBytes
 }
 
-// GetMaxEarlierSnapshotBytes returns the size that earlier protocols accepted without a log entry, or 0 in protocol 5.
+// GetMaxEarlierSnapshotBytes returns the size that protocols 1 to 4 accepted without a log entry, and otherwise 0.
 // An investigation has two polynomials and a few digests for each workstation.
 func (context *Context) GetMaxEarlierSnapshotBytes() int {
 	if !context.Snapshot.IsBeforeProtocol5() {
@@ -40,7 +44,7 @@ func (context *Context) GetMaxEarlierSnapshotBytes() int {
 	return MaxUnloggedSnapshotBytes + memberBytes*len(context.Membership.Workstations)
 }
 
-// earlierRound executes a round that protocol 3 or 4 opened, up to the first block with a payload of a later version.
+// earlierRound executes a round that protocol 3, 4 or 5 opened, up to the first block with a later version's payload.
 // It runs the current rules, and filters their input and output wherever that gives the earlier result.
 type earlierRound struct {
 	state *State
@@ -83,6 +87,8 @@ func (round earlierRound) executePayload(payload *protocol.Payload) {
 	isProtocol3 := state.Snapshot.IsProtocol3()
 	isSubmitting := state.Phase == protocol.PhaseSubmit
 	switch kind := payload.Kind; {
+	case !state.Snapshot.IsBeforeProtocol5():
+		state.executePayload(payload)
 	case kind == protocol.PayloadFailureNotice && isSubmitting && isProtocol3:
 	case kind == protocol.PayloadBatch && isSubmitting && round.exceedsRemoteChains(payload):
 	case kind == protocol.PayloadGovernance && isProtocol3:
@@ -148,6 +154,9 @@ func (round earlierRound) adaptLevel(tensorIndex int) model.NormLevel {
 // buildNextSnapshot clears the fields that the round's protocol did not have.
 func (round earlierRound) buildNextSnapshot(block *protocol.FinalizedBlock, version int) *Snapshot {
 	state := round.state
+	if !state.Snapshot.IsBeforeProtocol5() {
+		return state.buildNextSnapshot(block, version)
+	}
 	subject := state.nextSubject
 	if state.Snapshot.IsProtocol3() {
 		state.nextSubject = nil // An investigation deferred no departure.
@@ -167,18 +176,21 @@ func (round earlierRound) buildNextSnapshot(block *protocol.FinalizedBlock, vers
 }
 
 // upgradeProtocol returns the snapshot from which the rules of version start. Validators delete all shares of an
-// earlier one, so an open investigation and a round with check-ins fail. Any other round opens again under its number,
-// unless a change or a suspension waits for its end.
+// earlier one, so an open investigation fails, and so does a round of protocol 3 or 4 with check-ins. Any other round
+// of those opens again under its number, unless a change or a suspension waits for its end.
 func (round earlierRound) upgradeProtocol(block *protocol.FinalizedBlock, version int) (next *Snapshot) {
 	state := round.state
 	if state.Investigation.IsOpen() {
 		state.Investigation.RecordFailure()
 	}
 	state.appendEntry(auditlog.Upgrade{Header: state.newHeader(auditlog.TypeUpgrade), Protocol: version})
+	interruption := fmt.Errorf("the validators were upgraded from protocol version %d during the round",
+		state.Snapshot.Version)
 	switch {
+	case !state.Snapshot.IsBeforeProtocol5():
+		return round.endForUpgrade(block, version, interruption)
 	case len(state.CheckIns) > 0:
-		state.failRound(fmt.Errorf("the validators were upgraded from protocol version %d during the round",
-			state.Snapshot.Version))
+		state.failRound(interruption)
 	case state.Governance.IsChangeWaiting() || len(state.ListGuiltyHospitals()) > 0:
 		state.abortRound(ErrEndedForChange)
 	}
@@ -190,6 +202,30 @@ func (round earlierRound) upgradeProtocol(block *protocol.FinalizedBlock, versio
 	}
 	// No hospital is at fault for the failure of this round, but an earlier failure still needs its investigation.
 	next.IsAfterFailure = state.isAfterFailure()
+	return next
+}
+
+// endForUpgrade ends a round of protocol 5, and with it a halt. Before the roster its task stays valid. It counts as a
+// release, toward the study's budget and round limit, only if a validator may have released shares.
+func (round earlierRound) endForUpgrade(block *protocol.FinalizedBlock, version int, interruption error) *Snapshot {
+	state := round.state
+	switch {
+	case state.Roster == nil:
+		state.abortRound(errEndedForUpgrade)
+	case state.Phase == protocol.PhaseSubmit && state.CountFailureNotices() == 0:
+		state.abortRound(interruption)
+	default:
+		state.failRound(interruption)
+	}
+	next := state.buildNextSnapshot(block, version)
+	// No hospital is at fault for the failure of this round, but an earlier failure still needs its investigation.
+	if id := state.Study.GetID(); id == 0 {
+		next.IsAfterFailure = state.isAfterFailure()
+	} else if next.Membership.GetStudy(id) != nil {
+		study := *next.StudyStates[id-1].Get()
+		study.IsAfterFailure = state.isAfterFailure()
+		next.StudyStates[id-1] = wire.NewImmutable(study)
+	}
 	return next
 }
 

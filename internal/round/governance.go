@@ -22,10 +22,14 @@ var errEndedForDeparture = errors.New("the investigation of the previous round w
 var errPostponedForChange = errors.New("the task and its trained updates stay valid, but the check-ins are repeated, " +
 	"because the round ended early to apply a governance change")
 
+// errEndedForUpgrade is the abort reason of a round that had no roster when a later protocol started.
+var errEndedForUpgrade = errors.New("the round ended before its roster, because the validators were upgraded")
+
 // HasEndedForChange reports whether abortReason is that of a round that ended before its roster to apply a change.
 func HasEndedForChange(abortReason string) bool {
 	return abortReason == ErrEndedForChange.Error() || abortReason == errEndedForDeparture.Error() ||
-		abortReason == errHaltEnded.Error() || abortReason == errPostponedForChange.Error()
+		abortReason == errHaltEnded.Error() || abortReason == errPostponedForChange.Error() ||
+		abortReason == errEndedForUpgrade.Error()
 }
 
 func (state *State) abortForChange() {

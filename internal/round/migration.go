@@ -42,7 +42,7 @@ func (state *State) migrateBlock(block *protocol.FinalizedBlock) (entries [][]by
 	for _, entry := range entries {
 		state.Frontier.Append(entry)
 	}
-	if next != nil && next.Version == SnapshotVersion {
+	if next != nil && state.Snapshot.IsBeforeProtocol5() && !next.IsBeforeProtocol5() {
 		next.Membership.Settings.UpgradeRemoteBatchLimit()
 		next.Membership.UpgradePrivacy(&state.Study.Settings)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // SnapshotVersion is the version of the snapshot format on disk and on the wire.
-const SnapshotVersion = 5
+const SnapshotVersion = 6
 
 // MaxUnloggedSnapshotBytes is the size that each validator accepts from a peer. The round_open entry certifies a larger
 // one, because a validator that is behind cannot tell how far the state has grown.
@@ -24,7 +24,7 @@ const MaxUnloggedSnapshotBytes = 64 << 20
 // Snapshot is the whole state at a round boundary. The round_open entry that follows it holds its digest,
 // so any checkpoint of that entry certifies it. It must decode the results of migration.ConvertSnapshot, so the zero
 // value of a new field is its value after the upgrade. A new field is omitted when zero, because this type also encodes
-// the snapshots of protocols 3 and 4.
+// the snapshots of protocols 3 to 5.
 type Snapshot struct {
 	Version int
 	// legacyBytes is the encoding of a snapshot of an earlier version, which this type need not reproduce.

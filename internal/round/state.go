@@ -113,7 +113,7 @@ const (
 // Open starts the round that follows snapshot, and returns its round_open entry.
 func Open(snapshot *Snapshot) (state *State, entry []byte) {
 	state, entry = newState(snapshot)
-	if snapshot.Version > migration.LastVersion && snapshot.IsBeforeProtocol5() {
+	if snapshot.Version > migration.LastVersion && snapshot.IsBeforeProtocol6() {
 		state.migrated = newEarlierRound(snapshot)
 		state.Investigation = nil
 	}
@@ -165,6 +165,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		resultVotes:      map[identity.ValidatorIndex]protocol.Result{},
 		awaiting:         map[membership.StudyID][]identity.ValidatorIndex{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
+	}
+	if snapshot.IsBeforeProtocol6() {
+		state.Governance.UseProtocol5Rules()
 	}
 	state.Governance.SetStudyContext(governance.StudyContext{
 		Ledger: snapshot.Domain.Ledger, OpenStudy: snapshot.OpenStudy, IdleRoundCount: view.Schedule.IdleRoundCount,

@@ -39,7 +39,7 @@ func (disk *Disk) upgradeFormatVersion() error {
 // checkFormatVersion requires that this program can read the store in directory.
 func checkFormatVersion(files vfs.FS, directory string) error {
 	version, err := readFormatVersion(files, directory)
-	if err == nil && !slices.Contains([]string{"1", "2", "3", "4", FormatVersion}, version) {
+	if err == nil && !slices.Contains([]string{"1", "2", "3", "4", "5", FormatVersion}, version) {
 		return fmt.Errorf("%s has format version %q, expected %q",
 			files.PathJoin(directory, formatFileName), version, FormatVersion)
 	}

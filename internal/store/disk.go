@@ -16,7 +16,7 @@ import (
 )
 
 // FormatVersion is the version of the data directory's layout.
-const FormatVersion = "5"
+const FormatVersion = "6"
 
 // Names in a data directory. lockFileName is inside recordDirectoryName.
 const (

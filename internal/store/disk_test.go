@@ -70,10 +70,10 @@ func TestOpenChecksLockAndVersion(t *testing.T) {
 		}
 		closeTestDisk(t, disk)
 	}
-	if err := os.WriteFile(filepath.Join(directory, "FORMAT"), []byte("6\n"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, "FORMAT"), []byte("7\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(directory); err == nil || !strings.Contains(err.Error(), `format version "6", expected "5"`) {
+	if _, err := Open(directory); err == nil || !strings.Contains(err.Error(), `format version "7", expected "6"`) {
 		t.Errorf("Open of a later format: %v", err)
 	}
 }

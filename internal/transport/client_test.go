@@ -95,7 +95,7 @@ func TestHandshakeRefusals(t *testing.T) {
 			t.Errorf("unknown client key: %v", err)
 		}
 		for expected, alter := range map[string]func(*http.Request){
-			`status 426: "protocol is \"fedledger/1\", expected \"fedledger/5\""`: func(request *http.Request) {
+			`status 426: "protocol is \"fedledger/1\", expected \"fedledger/6\""`: func(request *http.Request) {
 				request.Header.Set("Upgrade", "fedledger/1")
 			},
 			"status 403": func(request *http.Request) { request.URL.Path = "/peer/0" },

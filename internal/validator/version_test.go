@@ -55,7 +55,7 @@ func TestUnequalVersionsAreNamed(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	const mismatch = "the other side speaks protocol fedledger/1, expected fedledger/5"
+	const mismatch = "the other side speaks protocol fedledger/1, expected fedledger/6"
 	waitForText(mismatch, func() string {
 		genesis, err := workstation.ParseGenesis([]byte(readFile(t, consortium.GetGenesisPath())))
 		requireSuccess(t, err)
@@ -74,10 +74,10 @@ func TestUnequalVersionsAreNamed(t *testing.T) {
 	waitForText(`fedledger_peer_protocol_version{hospital="hospital-3"} 1`, func() string {
 		return consortium.waitForStatusCode(t, 0, "/metrics", http.StatusOK)
 	})
-	waitForText("hospital=hospital-3 peer_protocol=1 own_protocol=5", func() string {
+	waitForText("hospital=hospital-3 peer_protocol=1 own_protocol=6", func() string {
 		return readFile(t, consortium.GetLogPath(0))
 	})
-	waitForText(`"hospital-3" has protocol version 1, expected 5`, func() string {
+	waitForText(`"hospital-3" has protocol version 1, expected 6`, func() string {
 		output, _ := newCommand(ctx, "doctor", "--directory", consortium.GetValidatorDirectory(0)).CombinedOutput()
 		return string(output)
 	})

@@ -11,7 +11,7 @@ import (
 
 // Version is the protocol version: that of the messages and of the execution rules. Both ends of a connection must
 // have the same. Stored hashes and signatures do not depend on it.
-const Version = 5
+const Version = 6
 
 // Decoder limits. Message sizes are limited by the transport.
 const (

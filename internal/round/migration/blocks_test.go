@@ -134,10 +134,10 @@ func TestUpgradeKeepsModelsAndAValidMembership(t *testing.T) {
 				t.Fatal("guest_batch_budget is 4 after the upgrade, expected the new default")
 			}
 			current, _ := round.Open(upgraded)
-			if current.IsMigrating() || current.Models[len(current.Models)-1].Digest != upgraded.Model {
+			if current.IsMigrating() || current.Models[len(current.Models)-1].Digest != current.StudyState.Model {
 				t.Fatalf("the upgraded snapshot is %+v, expected a current one that retains its model", upgraded)
 			}
-			for _, published := range upgraded.Published {
+			for _, published := range current.StudyState.Published {
 				hasDigest := func(retained protocol.RetainedModel) bool { return retained.Digest == published.Model }
 				if !slices.ContainsFunc(current.Models, hasDigest) {
 					t.Fatalf("the models are %+v, expected that of round %d", current.Models, published.Round)

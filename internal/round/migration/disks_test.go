@@ -15,6 +15,7 @@ import (
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/node/logstore"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -189,7 +190,11 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 		!slices.EqualFunc(entries[:recordedCount], recording.Entries[:recordedCount], bytes.Equal) {
 		t.Fatalf("expected at least %d recorded entries before the upgrade in\n%s", logSize, entries)
 	}
-	checkInterruptedRound(t, recording.Charter.Version >= 4, entries[:upgradeIndex], entries[upgradeIndex:])
+	if recording.Charter.Version >= 5 {
+		checkEndedRound(t, entries[:upgradeIndex], entries[upgradeIndex:])
+	} else {
+		checkInterruptedRound(t, recording.Charter.Version >= 4, entries[:upgradeIndex], entries[upgradeIndex:])
+	}
 
 	cluster.Validators[lateIndex].Start()
 	waitUntilCurrent(cluster, cluster.Validators[:4]...)
@@ -203,7 +208,9 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 		}
 	}
 	checkGovernance(t, first, entries)
-	choosePolicy(t, cluster)
+	if recording.Charter.Version < 5 {
+		choosePolicy(t, cluster)
+	}
 	cluster.RunRound(cluster.Workstations[1:12]...)
 }
 
@@ -244,6 +251,18 @@ func checkInterruptedRound(t *testing.T, mayRemovalWait bool, before, after [][]
 	creditCount := bytes.Count(bytes.Join(roundEntries, nil), []byte(`{"type":"contribution"`))
 	const failure = `{"type":"round_result","round":%d,"outcome":"failed","contribution_count":%d,`
 	if len(roundEntries) == 1 || findEntry(after, failure, number, creditCount) != 1 {
+		t.Fatalf("the entries\n%s\nare followed by\n%s", roundEntries, after)
+	}
+}
+
+// checkEndedRound requires that a round of protocol 5 ends with its credits, and without a release before its roster.
+func checkEndedRound(t *testing.T, before, after [][]byte) {
+	result := requireValue(auditlog.ParseEntry[auditlog.RoundResult](after[1], auditlog.TypeRoundResult))
+	roundEntries := before[findEntry(before, `{"type":"round_open","round":%d,`, result.Round):]
+	creditCount := bytes.Count(bytes.Join(roundEntries, nil), []byte(`{"type":"contribution"`))
+	hasRoster := findEntry(roundEntries, `{"type":"roster"`) >= 0
+	if result.ContributionCount != creditCount || result.Outcome == auditlog.OutcomePublished ||
+		round.HasEndedForChange(result.AbortReason) == hasRoster {
 		t.Fatalf("the entries\n%s\nare followed by\n%s", roundEntries, after)
 	}
 }

@@ -115,6 +115,11 @@ func TestStoredLedgerOfProtocol4GivesItsLog(t *testing.T) {
 	checkStoredLedger(t, "testdata/version4/ledger.cbor", "testdata/version4/log.jsonl")
 }
 
+// These files are those of commit 472dff7, and are never recorded again.
+func TestStoredLedgerOfProtocol5GivesItsLog(t *testing.T) {
+	checkStoredLedger(t, "testdata/version5/ledger.cbor", "testdata/version5/log.jsonl")
+}
+
 func checkStoredLedger(t *testing.T, ledgerPath, logPath string) {
 	replica := newReplica(nodetest.Decode[storedLedger](readFile(t, ledgerPath)))
 	expected := strings.Split(strings.TrimSuffix(string(readFile(t, logPath)), "\n"), "\n")

@@ -12,8 +12,8 @@ upgrade_stopped_hospital() {
 
 stop_process north
 upgrade_stopped_hospital north
-wait_until grep "hospital=west peer_protocol=$old_version own_protocol=5" north.log
-expect_failure "\"west\" .* protocol fedledger/$old_version, expected fedledger/5" fedledger doctor --directory north
+wait_until grep "hospital=west peer_protocol=$old_version own_protocol=6" north.log
+expect_failure "\"west\" .* protocol fedledger/$old_version, expected fedledger/6" fedledger doctor --directory north
 "$OLD_BINARY" validator status --directory west --wait-rounds 4
 "$OLD_BINARY" audit sync log --genesis genesis.json --key-directory auditor
 # This agent has no record of the interrupted round, and could start it although no other does.
@@ -46,4 +46,4 @@ check_receipts
 grep -B 1 -A 2 '"type":"upgrade"' log/entries.jsonl
 [ -z "$(find . -path '*-ct/updates/*' -type f)" ]
 stop_process west
-expect_failure "format version \"5\", expected \"$old_version\"" "$OLD_BINARY" validator run --directory west
+expect_failure "format version \"6\", expected \"$old_version\"" "$OLD_BINARY" validator run --directory west

@@ -6,7 +6,7 @@ fedledger validator restore west.zip --directory west
 assign_ports
 for name in north south west; do start_validator $name; done
 wait_until_ready north south west
-[ "$(cat north/data/FORMAT east/data/FORMAT)" = $'5\n1' ]
+[ "$(cat north/data/FORMAT east/data/FORMAT)" = $'6\n1' ]
 audit_log
 cmp -n "$(wc -c < old-entries.jsonl)" old-entries.jsonl log/entries.jsonl
 grep -A 1 '"type":"upgrade"' log/entries.jsonl | grep '"outcome":"failed","contribution_count":2,"dropout_count":1,'

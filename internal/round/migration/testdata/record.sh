@@ -3,7 +3,7 @@
 # Writes the fixtures in versionVERSION/ with the code of the last release of that protocol version.
 # With -chains 2000, the test of blocks.cbor.gz is a long differential test.
 set -euo pipefail
-release_commits=([1]=ca54d32 [2]=b92a03e [3]=275925f [4]=1aee754)
+release_commits=([1]=ca54d32 [2]=b92a03e [3]=275925f [4]=1aee754 [5]=472dff7)
 fixture_directory=$(dirname "$(realpath "$0")")/version$1
 checkout=$(mktemp -d)
 trap 'rm -rf "$checkout"' EXIT
