@@ -573,4 +573,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A zero-padded number in a flag was octal](bug-zero-padded-flags.md) | |
 | [The test tools read a zero-padded flag as octal](bug-zero-padded-tool-flags.md) | |
 | [An approved 0 selected a setting's default](bug-zero-selects-default.md) | |
+| [One unread response delayed a hospital's receipts by 30 s](bug-unread-response-delays-receipts.md) | |
 | [Unusable addresses, output paths, and the deployment files](bug-unusable-values-and-outputs.md) | |

@@ -153,3 +153,4 @@ That standby is now exempt too, and both pass. `TestRunEndsWithAStandbyBehindALa
 `TestLyingStandbyCostsNoCredit/flood` failed in CI at 4cb3ce9c. Its scenario then failed in 1 of 12 runs at that commit, and in 1 of 12 at 754a0629. Every round of these 25 runs credited all 13 workstations.
 In most runs some receipt came 25 to 34 s late, and the runner ends its calls 30 s after the last round. The flooder uses the keys of its hospital's workstations, and reads no responses on some connections.
 The likely cause, which was not traced, is that those connections hold the workstation's request slots until the transport's stall timeout of 30 s. The test is unchanged.
+The [trace](bug-unread-response-delays-receipts.md) later showed that they held memory.

@@ -45,7 +45,7 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 	server.sessions[from] = opened
 	isBulk := false
 	opened.ReserveMemory = func(size protocol.ResponseSize, build func()) {
-		isBulk = size.IsBulk
+		isBulk = size.IsBulk || size.ScanBytes > 0
 		if isBulk {
 			server.queueBulkBuild(build)
 		} else {

@@ -103,7 +103,7 @@ func (source *logSource) respondFromEndedRound(
 	if !node.isCertified(node.state.GetOpeningIndex()) {
 		return
 	}
-	source.request.ExpectBulkResponse(logBytesPerWorkstation * len(node.state.Membership.Workstations))
+	source.request.ResponseSize.ScanBytes = logBytesPerWorkstation * len(node.state.Membership.Workstations)
 	source.respondFromWorker(func(checkpoint string) *protocol.Response {
 		start, entries := node.log.ListRound(roundNumber)
 		response := protocol.Refuse(protocol.RefusalUnavailable,

@@ -19,7 +19,7 @@ func TestLargeResponseIsBuiltOnlyOnceItsMemoryIsReserved(t *testing.T) {
 	}{
 		{own, protocol.Request{Operation: protocol.GetOpening}, false},
 		{own, protocol.Request{Operation: protocol.GetEntries, End: 100}, true},
-		{own, protocol.Request{Operation: protocol.GetReceipt, Round: 1}, true},
+		{own, protocol.Request{Operation: protocol.GetReceipt, Round: 1}, false},
 		{own, protocol.Request{Operation: protocol.GetArtifact, Digest: &result.AggregateDigest}, true},
 		{remote, protocol.Request{Operation: protocol.GetArtifact, Digest: &result.ModelDigest}, true},
 	} {
@@ -36,6 +36,9 @@ func TestLargeResponseIsBuiltOnlyOnceItsMemoryIsReserved(t *testing.T) {
 		if response != nil || size.Bytes == 0 || size.IsBulk != test.isBulk {
 			t.Fatalf("operation %d reserves %+v and is answered: %t, expected IsBulk=%t and no answer yet",
 				test.request.Operation, size, response != nil, test.isBulk)
+		}
+		if expectsScan := test.request.Operation == protocol.GetReceipt; (size.ScanBytes > 0) != expectsScan {
+			t.Errorf("operation %d reserves %+v, expectsScan=%t", test.request.Operation, size, expectsScan)
 		}
 		build()
 		cluster.WaitUntil("the response", func() bool { return response != nil && response.Refusal == nil })

@@ -13,12 +13,14 @@ import (
 )
 
 const (
-	// keyMemoryBytes bounds the responses of one key. One response counts as at most half, so that a dead connection
-	// does not block its replacement.
+	// keyMemoryBytes bounds the bulk responses of one key, and also its other ones. One response counts as at most
+	// half, so that a dead connection does not block its replacement.
 	keyMemoryBytes = 256 << 10
 	// The bulk responses of another hospital have remoteMemoryBytes, and all other accounts have ownMemoryBytes.
 	remoteMemoryBytes = 8 << 20
 	ownMemoryBytes    = 64 << 20
+	// scanMemoryBytes bounds the scans of the log for one account, and those for all members together.
+	scanMemoryBytes = 8 << 20
 	// MemberPoolBytes is the size of each pool of memory that all members share.
 	MemberPoolBytes = 128 << 20
 )
@@ -54,17 +56,18 @@ func (policy *Policy) FindHospital(key identity.PublicKey) string {
 
 // Accounts holds one Account for each hospital and one for the auditors. Its caller serializes its methods.
 type Accounts struct {
-	policy       Policy
-	byName       map[string]*Account
-	memberPool   *Work
-	memberMemory *semaphore.Weighted
+	policy           Policy
+	byName           map[string]*Account
+	memberPool       *Work
+	memberMemory     *semaphore.Weighted
+	memberScanMemory *semaphore.Weighted
 }
 
 // NewAccounts returns the accounts of the zero Policy.
 func NewAccounts() *Accounts {
 	return &Accounts{
 		byName: map[string]*Account{}, memberPool: NewWork(Share{}),
-		memberMemory: semaphore.NewWeighted(MemberPoolBytes),
+		memberMemory: semaphore.NewWeighted(MemberPoolBytes), memberScanMemory: semaphore.NewWeighted(scanMemoryBytes),
 	}
 }
 
@@ -77,6 +80,8 @@ type Account struct {
 	// memberMemory bounds the bulk responses of all members together.
 	memberMemory *semaphore.Weighted
 	isMember     atomic.Bool
+	// A scan takes memberScanMemory while isMember is set, and otherwise scanMemory.
+	scanMemory, memberScanMemory *semaphore.Weighted
 }
 
 // IsMember reports whether the account is that of another hospital that has no validator.
@@ -118,11 +123,15 @@ func (accounts *Accounts) NewClient(key identity.PublicKey) *Client {
 		accounts.byName[hospital] = &Account{
 			work: NewWork(share), memberMemory: accounts.memberMemory,
 			ownMemory: semaphore.NewWeighted(ownMemoryBytes), remoteMemory: semaphore.NewWeighted(remoteMemoryBytes),
+			scanMemory: semaphore.NewWeighted(scanMemoryBytes), memberScanMemory: accounts.memberScanMemory,
 		}
 		accounts.byName[hospital].isRemote.Store(isRemote)
 		accounts.byName[hospital].isMember.Store(share.pool != nil)
 	}
-	client := &Client{Account: accounts.byName[hospital], memory: semaphore.NewWeighted(keyMemoryBytes)}
+	client := &Client{
+		Account: accounts.byName[hospital],
+		memory:  semaphore.NewWeighted(keyMemoryBytes), bulkMemory: semaphore.NewWeighted(keyMemoryBytes),
+	}
 	client.renewal.Store(newRenewalSignal())
 	accounts.RenewAllowance(client)
 	return client
@@ -154,8 +163,8 @@ func (accounts *Accounts) RenewAllowance(client *Client) {
 type Client struct {
 	Account *Account
 	// allowance is in nanoseconds of processor time.
-	allowance atomic.Int64
-	memory    *semaphore.Weighted
+	allowance          atomic.Int64
+	memory, bulkMemory *semaphore.Weighted
 	// usedOperations has a bit for each operation that the key has used in this round.
 	usedOperations atomic.Uint64
 	// round is that of the allowance.
@@ -222,39 +231,4 @@ func (client *Client) Charge(cost time.Duration) {
 	} else {
 		client.allowance.Add(-int64(cost))
 	}
-}
-
-// ReserveMemory waits until a response of sizeBytes fits the key's memory and, if isBulk, the account's too.
-// A response that is larger than the account's memory takes all of it.
-func (client *Client) ReserveMemory(ctx context.Context, sizeBytes int, isBulk bool) (release func(), err error) {
-	var releases []func()
-	release = func() {
-		for _, releasePart := range releases {
-			releasePart()
-		}
-	}
-	acquireMemory := func(memory *semaphore.Weighted, maxBytes int) error {
-		amount := int64(min(sizeBytes, maxBytes))
-		err := memory.Acquire(ctx, amount)
-		if err == nil {
-			releases = append(releases, func() { memory.Release(amount) })
-		}
-		return err
-	}
-	err = acquireMemory(client.memory, keyMemoryBytes/2)
-	switch {
-	case err != nil || !isBulk:
-	case client.Account.IsRemote():
-		err = acquireMemory(client.Account.remoteMemory, remoteMemoryBytes)
-	default:
-		err = acquireMemory(client.Account.ownMemory, ownMemoryBytes)
-	}
-	if err == nil && isBulk && client.Account.IsMember() {
-		err = acquireMemory(client.Account.memberMemory, MemberPoolBytes)
-	}
-	if err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
 }

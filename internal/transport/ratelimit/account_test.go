@@ -65,12 +65,13 @@ func TestDebtCarriesOverAndUnusedAllowanceDoesNot(t *testing.T) {
 func TestMemoryOfOneHospitalIsBoundedAndNotShared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		accounts := newAccounts()
-		var releases []func()
+		var reservations []*Reservation
 		canReserve := func(key identity.PublicKey, sizeBytes int, isBulk bool) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			release, err := accounts.NewClient(key).ReserveMemory(ctx, sizeBytes, isBulk)
-			releases = append(releases, release)
+			size := protocol.ResponseSize{Bytes: sizeBytes, IsBulk: isBulk}
+			reservation, err := accounts.NewClient(key).ReserveMemory(ctx, size)
+			reservations = append(reservations, reservation)
 			return err == nil
 		}
 		if !canReserve(identity.PublicKey{'a', 1}, 10*remoteMemoryBytes, true) {
@@ -82,9 +83,30 @@ func TestMemoryOfOneHospitalIsBoundedAndNotShared(t *testing.T) {
 		if !canReserve(identity.PublicKey{'a', 3}, 1<<20, false) || !canReserve(identity.PublicKey{'b'}, 1<<20, true) {
 			t.Error("one key blocks a colleague's roster or another hospital's read")
 		}
-		releases[0]()
+		reservations[0].Release()
 		if !canReserve(identity.PublicKey{'a', 2}, 1, true) {
 			t.Error("released memory is not available again")
+		}
+	})
+}
+
+func TestScansOfOneHospitalAreBoundedUntilTheirResponsesAreBuilt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		accounts := newAccounts()
+		reserveScan := func(key identity.PublicKey) *Reservation {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			size := protocol.ResponseSize{Bytes: 1, ScanBytes: scanMemoryBytes}
+			reservation, _ := accounts.NewClient(key).ReserveMemory(ctx, size)
+			return reservation
+		}
+		first := reserveScan(identity.PublicKey{'a', 1})
+		if reserveScan(identity.PublicKey{'a', 2}) != nil || reserveScan(identity.PublicKey{'b'}) == nil {
+			t.Error("scanMemoryBytes is not the limit of each hospital")
+		}
+		first.Shrink(scanMemoryBytes)
+		if reserveScan(identity.PublicKey{'a', 2}) == nil {
+			t.Error("a response that is built still holds the memory of its scan")
 		}
 	})
 }

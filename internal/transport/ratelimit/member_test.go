@@ -85,9 +85,10 @@ func TestMembersShareOneFixedPoolOfResponseMemory(t *testing.T) {
 		canReserve := func(index int) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			release, err := accounts.NewClient(identity.PublicKey{byte(index)}).ReserveMemory(ctx, responseBytes, true)
+			size := protocol.ResponseSize{Bytes: responseBytes, IsBulk: true}
+			reservation, err := accounts.NewClient(identity.PublicKey{byte(index)}).ReserveMemory(ctx, size)
 			if err == nil {
-				releases = append(releases, release)
+				releases = append(releases, reservation.Release)
 			}
 			return err == nil
 		}

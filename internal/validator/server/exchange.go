@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/transport/ratelimit"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -23,8 +24,9 @@ type exchange struct {
 	done      chan struct{}
 	// ctx ends with the exchange, which frees the memory of its response.
 	ctx context.Context
-	// hasMemory and isBulk belong to the event loop.
+	// hasMemory, isBulk and reservation, which is nil until the memory is granted, belong to the event loop.
 	hasMemory, isBulk bool
+	reservation       *ratelimit.Reservation
 	// charge takes the price of the response from the client's limit.
 	charge func(time.Duration)
 	// body receives the body of this request, and upload that of the next one. Each may be nil.
@@ -73,10 +75,13 @@ func (client *client) reserveMemory(size protocol.ResponseSize, build func()) {
 	exchange.hasMemory = true
 	exchange.isBulk = size.IsBulk
 	go func() {
-		release, err := client.connection.Limiter.ReserveMemory(exchange.ctx, size.Bytes, size.IsBulk)
+		reservation, err := client.connection.Limiter.ReserveMemory(exchange.ctx, size)
 		if err == nil {
-			context.AfterFunc(exchange.ctx, release)
-			client.post(build)
+			context.AfterFunc(exchange.ctx, reservation.Release)
+			client.post(func() {
+				exchange.reservation = reservation
+				build()
+			})
 		}
 	}()
 }
@@ -97,6 +102,27 @@ func (client *client) handleReply(exchange *exchange, response *protocol.Respons
 		}
 		result.header = wire.Encode(&completed)
 	}
+	reservation := exchange.reservation
+	if reservation == nil {
+		exchange.sendReply(result)
+		return
+	}
+	// The reservation was for the largest response. The goroutine of exchange cannot shrink it, because it may be
+	// writing a heartbeat that the client does not read.
+	go func() {
+		result.encodeHeader()
+		reservation.Shrink(2*len(result.header) + len(response.Body)) // The header's fields and their encoding.
+		exchange.sendReply(result)
+	}()
+}
+
+func (result *reply) encodeHeader() {
+	if result.header == nil {
+		result.header = wire.Encode(result.response)
+	}
+}
+
+func (exchange *exchange) sendReply(result reply) {
 	select {
 	case exchange.replies <- result:
 	default:
@@ -119,9 +145,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			return ctx.Err()
 		case result := <-exchange.replies:
 			response := result.response
-			if result.header == nil {
-				result.header = wire.Encode(response)
-			}
+			result.encodeHeader()
 			headerBytes := len(result.header) + response.ScannedBytes
 			exchange.charge(client.connection.Limiter.PriceFrame(exchange.operation, headerBytes, len(response.Body)))
 			// A client that reads a byte now and then could otherwise keep the model of each round in memory.

@@ -32,7 +32,7 @@ func TestOpenConnectionFollowsAChangeOfTheOwnHospital(t *testing.T) {
 		}
 		// Two such responses exceed the memory of a remote hospital.
 		for range 2 {
-			_, err := limiter.ReserveMemory(t.Context(), 16<<20, true)
+			_, err := limiter.ReserveMemory(t.Context(), protocol.ResponseSize{Bytes: 16 << 20, IsBulk: true})
 			requireSuccess(t, err)
 		}
 	})

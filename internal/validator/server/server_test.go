@@ -406,7 +406,7 @@ func TestResponseHoldsItsHospitalsMemoryUntilItIsRead(t *testing.T) {
 		canReserve := func(timeout time.Duration) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
-			_, err := clientLimiter.ReserveMemory(ctx, 1, true)
+			_, err := clientLimiter.ReserveMemory(ctx, protocol.ResponseSize{Bytes: 1, IsBulk: true})
 			return err == nil
 		}
 		fixture.sendFrame(t, protocol.Request{Operation: protocol.GetEntries}, 0)
