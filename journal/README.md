@@ -216,6 +216,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Open dashboards ran a validator out of memory](bug-dashboard-requests-exhaust-memory.md) | |
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
 | [A lead's rejected change printed success](bug-rejected-lead-change-printed-success.md) | |
 | [A study's alerts flapped, and `doctor` called an aborting study active](bug-study-alerts-flapped.md) | |

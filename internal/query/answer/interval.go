@@ -1,10 +1,12 @@
 package answer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"gonum.org/v1/gonum/floats"
 
@@ -14,11 +16,31 @@ import (
 // Of replicateCount replicates, tailCount are outside a 95% interval on each side.
 const replicateCount, tailCount = 999, 24
 
+// tail holds the least numbers that were added, sorted with NaN first. It does not depend on their order.
+type tail struct {
+	numbers [tailCount + 1]float64
+	count   int
+}
+
+func (tail *tail) addNumber(number float64) {
+	if tail.count == len(tail.numbers) && !cmp.Less(number, tail.numbers[tailCount]) {
+		return
+	}
+	index, _ := slices.BinarySearch(tail.numbers[:tail.count], number)
+	copy(tail.numbers[index+1:], tail.numbers[index:])
+	tail.numbers[index] = number
+	tail.count = min(tail.count+1, len(tail.numbers))
+}
+
+// valueTails holds all that the interval of one value needs of its replicates.
+type valueTails struct{ lows, negatedHighs tail }
+
 // simulateIntervals gives the values of tables their 95% intervals. It adds the noise again, many times, and takes the
 // percentiles of each statistic. The seeds follow from the release, so every reader gets the same intervals. With
 // fixed ones, the replicates' sampling error would make some intervals too narrow in every release.
 func (totals *totals) simulateIntervals(tables []*Table) {
-	replicates := make([][]Value, replicateCount)
+	var mutex sync.Mutex
+	var tails []valueTails
 	parallel.ForEach(replicateCount, func(index int) {
 		replicate := *totals
 		replicate.tables = nil
@@ -26,20 +48,21 @@ func (totals *totals) simulateIntervals(tables []*Table) {
 		for _, table := range totals.tables {
 			replicate.tables = append(replicate.tables, table.addNoise(totals.noiseDeviation, random))
 		}
-		for _, value := range listValues(replicate.computeTables(0, false)) {
-			replicates[index] = append(replicates[index], *value)
+		values := listValues(replicate.computeTables(0, false))
+		mutex.Lock()
+		defer mutex.Unlock()
+		if tails == nil {
+			tails = make([]valueTails, len(values))
+		}
+		for position, value := range values {
+			tails[position].lows.addNumber(value.Low)
+			tails[position].negatedHighs.addNumber(-value.High)
 		}
 	})
-	lows := make([]float64, replicateCount)
-	negatedHighs := make([]float64, replicateCount)
-	for position, value := range listValues(tables)[:len(replicates[0])] {
-		for index, replicate := range replicates {
-			lows[index] = replicate[position].Low
-			negatedHighs[index] = -replicate[position].High
-		}
+	for position, value := range listValues(tables)[:len(tails)] {
+		lows := tails[position].lows.numbers[:]
+		negatedHighs := tails[position].negatedHighs.numbers[:]
 		// NaN sorts first, so a statistic that the noise often leaves undefined has no bounds, and then no estimate.
-		slices.Sort(lows)
-		slices.Sort(negatedHighs)
 		lowIndex, highIndex := tailCount, tailCount
 		// A statistic near that limit has bounds only if the noise has raised its divisor, which biases the
 		// percentiles. Its interval therefore spans the bounds of all replicates.

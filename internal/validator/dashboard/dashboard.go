@@ -49,6 +49,8 @@ type Config struct {
 type handler struct {
 	Config
 	history history
+	answers answerCache
+	slots   requestSlots
 }
 
 // NewHandler returns the handler of all routes.
@@ -94,17 +96,23 @@ func (handler *handler) serveInspection(
 	ctx, cancel := context.WithTimeout(request.Context(), inspectionTimeout)
 	defer cancel()
 	responses := make(chan http.Handler, 1)
-	handler.Inspect(func(inspection *core.Inspection) {
-		if ctx.Err() == nil {
-			responses <- build(inspection)
-		}
-	})
+	// The inspection stays queued if the client leaves, so the slot is free only once both have finished.
+	if releaseSlot, isAcquired := handler.slots.acquireSlot(ctx, request.Pattern, 2); isAcquired {
+		defer releaseSlot()
+		handler.Inspect(func(inspection *core.Inspection) {
+			defer releaseSlot()
+			if ctx.Err() == nil {
+				responses <- build(inspection)
+			}
+		})
+	}
 	select {
 	case response := <-responses:
+		setWriteDeadline(writer)
 		response.ServeHTTP(writer, request)
 	case <-ctx.Done():
-		http.Error(writer, fmt.Sprintf("the validator's event loop did not answer within %v", inspectionTimeout),
-			http.StatusServiceUnavailable)
+		http.Error(writer, fmt.Sprintf("the validator's event loop did not answer within %v, or %d earlier requests "+
+			"for this path are still running", inspectionTimeout, maxRequestsPerRoute), http.StatusServiceUnavailable)
 	}
 }
 

@@ -1,10 +1,12 @@
 package dashboard
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 
 	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/query"
 	"tavora.example/fedledger/internal/query/answer"
@@ -45,21 +47,50 @@ func (handler *handler) serveQuery(writer http.ResponseWriter, request *http.Req
 			return newTextResponse(http.StatusNotFound, "this hospital has joined no answered query %q", name)
 		}
 		terms := studies[index].Membership.Terms
+		key := answerKey{terms.Study, studies[index].Model}
+		if response := handler.answers.findResponse(key); response != nil {
+			return response
+		}
 		file := inspection.LoadArtifact(studies[index].Model)
 		if file == nil {
 			return newTextResponse(http.StatusServiceUnavailable, "this validator has not fetched the result yet")
 		}
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			var result *answer.Answer
-			definition, err := query.DecodeWithManifest(terms.Query.Definition, terms.Manifest)
-			if err == nil {
-				result, err = answer.Compute(definition, file, true)
+			response := handler.answers.computeOnce(request.Context(), key, func() *answerResponse {
+				return computeAnswer(terms, file)
+			})
+			if response != nil {
+				setWriteDeadline(writer)
+				response.ServeHTTP(writer, request)
 			}
-			if err != nil {
-				http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
-				return
-			}
-			newJSONResponse(result).ServeHTTP(writer, request)
 		})
 	})
+}
+
+// answerResponse holds an answer's JSON, or the reason why there is none.
+type answerResponse struct {
+	body []byte
+	err  error
+}
+
+func computeAnswer(terms *membership.Terms, file []byte) *answerResponse {
+	definition, err := query.DecodeWithManifest(terms.Query.Definition, terms.Manifest)
+	if err != nil {
+		return &answerResponse{err: err}
+	}
+	result, err := answer.Compute(definition, file, true)
+	if err != nil {
+		return &answerResponse{err: err}
+	}
+	body, err := json.Marshal(result)
+	return &answerResponse{body, err}
+}
+
+func (response *answerResponse) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	if response.err != nil {
+		http.Error(writer, response.err.Error(), http.StatusUnprocessableEntity)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(response.body) // It fails only if the client has gone.
 }
