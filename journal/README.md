@@ -218,7 +218,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 |---|---|
 | [Open dashboards ran a validator out of memory](bug-dashboard-requests-exhaust-memory.md) | |
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
+| [A query with a large epsilon evaded the rules for exact ones](bug-large-epsilon-evades-exact-rules.md) | |
 | [A lead's rejected change printed success](bug-rejected-lead-change-printed-success.md) | |
+| [Leaving and joining a study added the excluded workstations](bug-rejoining-adds-workstations.md) | |
+| [A key that a quorum had installed could join a study](bug-replaced-key-widens-a-consent.md) | |
 | [A study's alerts flapped, and `doctor` called an aborting study active](bug-study-alerts-flapped.md) | |
 | [An absent record of releases counted as no release](bug-absent-release-record.md) | |
 | [`governance approve` waited in silence for a model that no validator had](bug-approval-waits-for-missing-model.md) | |
@@ -420,6 +423,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Pings from a split replaced an honest leader 24 s after it](bug-stale-pongs-after-a-split.md) | |
 | [A state_dict lacked the versions of its modules](bug-state-dict-lacks-module-versions.md) | |
 | [A stopped command blocked a member's other commands](bug-stopped-command-blocks-a-member.md) | |
+| [The total epsilon added the budgets of two units](bug-total-epsilon-adds-units.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
 | [A faulty validator could deny the credit of a replaced key](bug-validator-denies-a-replaced-keys-credit.md) | |
 | [Concurrent commands used up a member's actions](bug-concurrent-commands-spend-a-members-quota.md) | |

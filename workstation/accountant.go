@@ -35,8 +35,10 @@ type PrivacyBudget struct {
 	// Unit is "patient" or "workstation", and ClipNorm bounds the L2 norm of its contribution.
 	Unit     string  `json:"privacy_unit"`
 	ClipNorm float64 `json:"clip_norm"`
-	// The epsilons are rounded up, and hold at Delta. TotalEpsilon is that of all studies, and the others of this one.
-	TotalEpsilon        float64 `json:"total_epsilon"`
+	// The epsilons are rounded up, and hold at Delta. TotalEpsilon is that of all studies for one TotalUnit, which is
+	// "patient" unless all of them protect workstations. The others are those of this study.
+	TotalEpsilon        float64 `json:"total_epsilon,omitempty"`
+	TotalUnit           string  `json:"total_privacy_unit,omitempty"`
 	SpentEpsilon        float64 `json:"spent_epsilon"`
 	MaxEpsilon          float64 `json:"max_epsilon"`
 	Delta               float64 `json:"delta"`
@@ -45,14 +47,15 @@ type PrivacyBudget struct {
 
 // GetPrivacyBudget returns nil unless the round has the policy "differential". It includes the round after Mask.
 func (task *Task) GetPrivacyBudget() *PrivacyBudget {
-	budget, totalRho := task.client.privacy.accountant.GetBudget(task.opening)
+	budget, total := task.client.privacy.accountant.GetBudget(task.opening)
 	if budget == nil {
 		return nil
 	}
 	delta := task.opening.Settings.GetDelta()
 	return &PrivacyBudget{
 		Unit: string(budget.Unit), ClipNorm: task.opening.Settings.ClipNorm, Delta: delta,
-		TotalEpsilon:        differential.FormatEpsilon(totalRho, delta),
+		TotalEpsilon:        differential.FormatEpsilon(total.Rho, delta),
+		TotalUnit:           string(total.Unit),
 		SpentEpsilon:        differential.FormatEpsilon(budget.SpentRho, delta),
 		MaxEpsilon:          differential.FormatEpsilon(budget.MaxRho, delta),
 		RemainingRoundCount: budget.CountRemainingRounds(),

@@ -78,7 +78,7 @@ func TestLimitCoversAllStudies(t *testing.T) {
 	}
 	chargeAfterRestart := func(study membership.StudyID, certifiedRho differential.Decimal) error {
 		accountant := requireValue(newAccountant(config))
-		accountant.AdoptTotal(newOpening(study), certifiedRho)
+		accountant.AdoptTotal(newOpening(study), differential.Charges{TotalRho: certifiedRho})
 		return accountant.ChargeRound(newOpening(study))
 	}
 	if err := errors.Join(chargeAfterRestart(1, 0), chargeAfterRestart(2, 0), chargeAfterRestart(1, 0),

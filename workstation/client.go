@@ -56,7 +56,7 @@ type Config struct {
 	// Accountant is required under the policy "differential".
 	Accountant *Accountant
 	// HospitalKey is the public key of the hospital's validator or gateway. It is needed only if that key has been
-	// replaced, and the new one then accepts a weaker privacy policy.
+	// replaced, and the new one then accepts a weaker privacy policy or widens a consent to a study.
 	HospitalKey string
 	// SilenceTimeout is the time without a heartbeat after which a validator counts as failed. The default is 3 s.
 	SilenceTimeout time.Duration

@@ -127,7 +127,7 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 	}
 	if err == nil {
 		masked.Provenance = *cmp.Or(round.provenance.Load(), &protocol.Provenance{})
-		round.client.privacy.accountant.AdoptTotal(round.opening, round.participation.GetSpentRho())
+		round.client.privacy.accountant.AdoptTotal(round.opening, round.participation.GetCharges())
 		err = round.client.privacy.accountant.ChargeRound(round.opening)
 	}
 	if err != nil {

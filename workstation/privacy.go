@@ -1,10 +1,12 @@
 package workstation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
@@ -48,14 +50,21 @@ func (client *Client) checkPrivacy(opening *submission.Opening, name string) err
 		return err
 	}
 	if terms := opening.Terms; terms != nil && terms.Query != nil {
-		if _, err := query.DecodeWithManifest(terms.Query.Definition, terms.Manifest); err != nil {
+		_, err := query.DecodeWithManifest(terms.Query.Definition, terms.Manifest)
+		if err := cmp.Or(err, opening.Settings.CheckQueryNoise()); err != nil {
 			return err
 		}
 	}
 	privacy := string(opening.Settings.GetPrivacy())
+	isNearlyExact := opening.Settings.IsDifferential() && !opening.Settings.HasEnoughNoise()
 	switch allowed := client.privacy.allowed; {
 	case len(allowed) > 0 && !slices.Contains(allowed, privacy):
 		return fmt.Errorf("the ledger has privacy=%s, but this workstation's allowed_privacy is %q", privacy, allowed)
+	case len(allowed) > 0 && !slices.Contains(allowed, string(membership.PrivacyExact)) &&
+		isNearlyExact && !client.privacy.accountant.HasLimit():
+		return fmt.Errorf("the ledger has round_rho=%v, and above %v a round is nearly exact, but this workstation's "+
+			"allowed_privacy is %q; set max_epsilon to state the budget that it accepts",
+			opening.Settings.RoundRho, differential.MaxReleaseRho, allowed)
 	case !opening.GetMembership().NewCohortFilter()(name):
 		return fmt.Errorf("the ledger has privacy=cohort, and workstation %q is not in the cohort", name)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -30,6 +31,36 @@ func TestClientChecksInOnlyUnderAnAllowedPolicy(t *testing.T) {
 			config.Hospital = "hospital"
 			if _, err := NewClient(config); err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("NewClient has error %v, expected one that names %s", err, expected)
+			}
+		}
+	})
+}
+
+func TestPolicyWithTooLittleNoiseIsNotAllowedByItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCluster(t, 4, 1)
+		for _, test := range []struct {
+			allowed    []string
+			maxEpsilon float64
+			roundRho   differential.Decimal
+			isRefused  bool
+		}{
+			{[]string{"differential"}, 0, differential.MaxReleaseRho, false},
+			{[]string{"differential", "cohort"}, 0, differential.MaxReleaseRho + 1, true},
+			{[]string{"differential"}, 8, differential.One, false},
+			{[]string{"differential", "exact"}, 0, differential.One, false},
+			{nil, 0, differential.One, false},
+		} {
+			accountant := requireValue(NewAccountant(Accounting{
+				MaxEpsilon: test.maxEpsilon, Save: func([]byte) error { return nil },
+			}))
+			client := cluster.newClient(0, Config{AllowedPrivacy: test.allowed, Accountant: accountant})
+			opening := setBudget(requireValue(client.WaitForRound(t.Context(), 1)).opening, 0)
+			opening.Settings.RoundRho = test.roundRho
+			opening.Settings.MaxRho = test.roundRho
+			err := client.checkPrivacy(opening, "")
+			if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "nearly exact") {
+				t.Errorf("%+v: the refusal is %v", test, err)
 			}
 		}
 	})

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"os"
 	"testing"
 
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -42,4 +44,23 @@ func TestRoundsAbortOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRefreshedBudgetHasTheChargesThatNoRecordStates(t *testing.T) {
+	directory := Directory(t.TempDir())
+	state := `{"studies":{"lung":{"privacy_unit":"workstation","spent_rho":"0.02"},` +
+		`"ages":{"privacy_unit":"patient","spent_rho":"0.01"}},"total_rho":"0.03"}`
+	requireNoError(t, os.WriteFile(directory.getAccountantPath(), wire.AddChecksum([]byte(state)), 0o600))
+	const delta = differential.DefaultDelta
+	recorded := differential.FormatEpsilon(differential.One/100, delta)
+	actual, err := directory.RefreshBudget("lung", workstation.PrivacyBudget{
+		Delta: delta, SpentEpsilon: recorded, TotalEpsilon: recorded, TotalUnit: "workstation",
+	})
+	expected := workstation.PrivacyBudget{
+		Delta: delta, SpentEpsilon: differential.FormatEpsilon(2*differential.One/100, delta),
+		TotalEpsilon: differential.FormatEpsilon(9*differential.One/100, delta), TotalUnit: "patient",
+	}
+	if err != nil || actual != expected {
+		t.Errorf("the budget is %+v with error %v, expected %+v", actual, err, expected)
+	}
 }

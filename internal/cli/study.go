@@ -61,6 +61,8 @@ func newStudyJoinCommand() *cobra.Command {
 	command := &cobra.Command{Use: "join NAME", Short: "Sign a study's terms and privacy policy for this hospital"}
 	names := command.Flags().StringArray("workstations", nil,
 		"the `NAMES` that take part, separated by commas (default: those named before, or else all, later ones too)")
+	includesAll := command.Flags().Bool("all-workstations", false, "join with all, also after a choice of some")
+	command.MarkFlagsMutuallyExclusive("workstations", "all-workstations")
 	digest := command.Flags().String("digest", "",
 		"the digest that 'study show NAME' printed (required once the terms have changed)")
 	waits := addConsentWaitFlag(command)
@@ -79,8 +81,12 @@ func newStudyJoinCommand() *cobra.Command {
 		case command.Flags().Changed("workstations") && len(consent.Workstations) == 0:
 			return nil, errors.New("--workstations is empty, expected at least one name")
 		}
-		if len(consent.Workstations) == 0 {
-			consent.Workstations = study.Consent.Workstations // Joining new terms must not add workstations unasked.
+		if len(consent.Workstations) == 0 && !*includesAll {
+			var err error
+			consent.Workstations, err = client.GetChosenWorkstations(study)
+			if err != nil {
+				return nil, err
+			}
 		}
 		if _, err := decodeQuery(study.Terms.Query, study.Terms.Manifest); err != nil {
 			return nil, err

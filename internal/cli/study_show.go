@@ -142,14 +142,18 @@ func listDisclosures(overview *governance.Overview) []string {
 		fmt.Sprintf("%d of those hospitals, or %d participants, can together expose a workstation's update",
 			identity.GetThreshold(validatorCount), overview.Study.Terms.CollusionLimit+1),
 	}
-	if overview.Settings.IsDifferential() {
+	switch settings := &overview.Settings; {
+	case settings.HasEnoughNoise():
 		return disclosures
-	}
-	if overview.Study.Terms.Query != nil {
+	case settings.IsDifferential():
+		disclosures = append(disclosures, fmt.Sprintf("with round_rho=%v, the noise of a round is smaller than the "+
+			"contribution of one %s, so subtracting two rounds can expose it", settings.RoundRho, settings.PrivacyUnit))
+	case overview.Study.Terms.Query != nil:
 		return append(disclosures, "two exact queries show how the rows have changed between them")
+	default:
+		disclosures = append(disclosures,
+			"a hospital reports the norms of its updates, so those of a hospital's only workstation become known")
 	}
-	disclosures = append(disclosures,
-		"a hospital reports the norms of its updates, so those of a hospital's only workstation become known")
 	for _, name := range overview.Study.OverlappingCohorts {
 		disclosures = append(disclosures, fmt.Sprintf("the cohort of study %q overlaps this study; if both run the "+
 			"same trainer, the difference of their aggregates can expose the hospitals that only one has", name))

@@ -91,7 +91,11 @@ func printWorkstationStudies(output io.Writer, directory agent.Directory, names 
 		case len(names) > 1 && !studyDirectory.HasRecords():
 			continue
 		}
-		if err := printWorkstationRecords(output, studyDirectory.IterateRecords(maxCount)); err != nil {
+		budget, err := printWorkstationRecords(output, studyDirectory.IterateRecords(maxCount))
+		if err == nil && budget != nil {
+			err = printPrivacyBudget(output, directory, name, *budget)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -110,6 +114,7 @@ func writeWorkstationRecords(
 			if err != nil {
 				return err
 			}
+			removeUnitlessTotal(record.PrivacyBudget)
 			line, err := json.Marshal(record)
 			if err != nil {
 				return err
@@ -136,13 +141,15 @@ func writeWorkstationRecords(
 	return writer.Flush()
 }
 
-func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, error]) error {
+// printWorkstationRecords returns the latest budget of records, or nil.
+func printWorkstationRecords(
+	output io.Writer, records iter.Seq2[*agent.Record, error],
+) (budget *workstation.PrivacyBudget, err error) {
 	table := newTable(output)
-	var budget *workstation.PrivacyBudget
 	fmt.Fprintln(table, "round\toutcome\tsamples\tresult\tclipping factor\tweight cap\treason")
 	for record, err := range records {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		var sampleCount uint32
 		if record.Receipt != nil {
@@ -161,14 +168,32 @@ func printWorkstationRecords(output io.Writer, records iter.Seq2[*agent.Record, 
 			record.Round, record.Outcome, sampleCount, describeRoundResult(record.Result), factor,
 			weightCap, record.Reason)
 	}
-	if budget != nil {
-		fmt.Fprintf(table, "\nPrivacy budget: %s.\n", differential.DescribeEpsilon(budget.SpentEpsilon,
-			budget.MaxEpsilon, budget.Delta, differential.Unit(budget.Unit), budget.RemainingRoundCount))
-		if budget.TotalEpsilon > budget.SpentEpsilon {
-			fmt.Fprintf(table, "With the workstation's other studies, epsilon was then %g.\n", budget.TotalEpsilon)
-		}
+	return budget, table.Flush()
+}
+
+// removeUnitlessTotal drops the total in the record of an earlier release, which may be a sum over both units. budget
+// may be nil.
+func removeUnitlessTotal(budget *workstation.PrivacyBudget) {
+	if budget != nil && budget.TotalUnit == "" {
+		budget.TotalEpsilon = 0
 	}
-	return table.Flush()
+}
+
+func printPrivacyBudget(
+	output io.Writer, directory agent.Directory, study string, recorded workstation.PrivacyBudget,
+) error {
+	removeUnitlessTotal(&recorded)
+	budget, err := directory.RefreshBudget(study, recorded)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "\nPrivacy budget: %s.\n", differential.DescribeEpsilon(budget.SpentEpsilon,
+		budget.MaxEpsilon, budget.Delta, differential.Unit(budget.Unit), budget.RemainingRoundCount))
+	if budget.TotalEpsilon > budget.SpentEpsilon {
+		fmt.Fprintf(output, "With the workstation's other studies, epsilon is %g for each %s.\n",
+			budget.TotalEpsilon, budget.TotalUnit)
+	}
+	return nil
 }
 
 func describeRoundResult(result *workstation.Result) string {

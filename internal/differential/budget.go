@@ -27,6 +27,8 @@ func (unit Unit) Validate() error {
 const (
 	// MaxRho is an epsilon above 1,000, which protects nobody.
 	MaxRho = 1000 * One
+	// Above MaxReleaseRho, the noise of one release can have a smaller deviation than the contribution of one unit.
+	MaxReleaseRho = One / 2
 	// Below MinDelta, the sampler's own error would matter.
 	MinDelta     = 1e-15
 	DefaultDelta = 1e-5
@@ -122,4 +124,44 @@ func FindRho(epsilon, delta float64) Decimal {
 	return Decimal(sort.Search(int(MaxRho), func(rho int) bool {
 		return !(ComputeEpsilon(Decimal(rho+1), delta) <= epsilon)
 	}))
+}
+
+// Charges is what all studies have cost one workstation.
+type Charges struct {
+	TotalRho Decimal `json:"total_rho"`
+	// PatientRho is the part of TotalRho that is known to be for the unit Patient.
+	PatientRho Decimal `json:"patient_rho,omitzero"`
+}
+
+// NewCharges returns a cost of rho for unit.
+func NewCharges(unit Unit, rho Decimal) Charges {
+	if unit == Patient {
+		return Charges{TotalRho: rho, PatientRho: rho}
+	}
+	return Charges{TotalRho: rho}
+}
+
+// Add returns the sum of charges and other.
+func (charges Charges) Add(other Charges) Charges {
+	return Charges{charges.TotalRho + other.TotalRho, charges.PatientRho + other.PatientRho}
+}
+
+// Subtract returns charges without other, which is a part of them.
+func (charges Charges) Subtract(other Charges) Charges {
+	return Charges{charges.TotalRho - other.TotalRho, charges.PatientRho - other.PatientRho}
+}
+
+// Merge returns the least charges that cover both, which are records of the same workstation.
+func (charges Charges) Merge(other Charges) Charges {
+	patientRho := max(charges.PatientRho, other.PatientRho)
+	return Charges{max(other.TotalRho, charges.TotalRho+patientRho-charges.PatientRho), patientRho}
+}
+
+// GetRho returns the cost for unit. One patient can move a workstation's clipped update by twice clip_norm, which
+// costs four times its rho. Nothing converts back, so the result holds for Workstation only without PatientRho.
+func (charges Charges) GetRho(unit Unit) Decimal {
+	if unit == Patient {
+		return charges.PatientRho + 4*(charges.TotalRho-charges.PatientRho)
+	}
+	return charges.TotalRho
 }

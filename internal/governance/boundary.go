@@ -66,6 +66,9 @@ func (executor *Executor) applyApprovedChange(
 	if err != nil {
 		return nil, formatReason(err)
 	}
+	if !executor.isBeforeProtocol6 {
+		changed.RecordFirstKeys(members)
+	}
 	return changed, ""
 }
 

@@ -93,12 +93,22 @@ func (executor *Executor) recordConsent(
 		return nil, err
 	}
 	study := *executor.next.GetStudy(consent.Study)
-	if study.Consents[hospital.Name].Signature == consent.Signature {
+	previous := study.Consents[hospital.Name]
+	if previous.Signature == consent.Signature {
 		return nil, nil
+	}
+	stored := *consent
+	if !executor.isBeforeProtocol6 {
+		stored.History = consent.ComputeHistory(&previous)
+		stored.History.IsByLaterKey = consent.Key != cmp.Or(executor.next.FirstKeys[hospital.Name], consent.Key)
+	}
+	if study.IsEnded && stored.History.Choice != nil {
+		// No join can follow, and the names would count in checkConsentSizes.
+		stored.History.Choice = &membership.WorkstationChoice{}
 	}
 	consents := map[string]membership.Consent{}
 	maps.Copy(consents, study.Consents)
-	consents[hospital.Name] = *consent
+	consents[hospital.Name] = stored
 	study.Consents = consents
 	executor.openDraft()
 	executor.draft.members.PutStudy(study)
@@ -106,4 +116,15 @@ func (executor *Executor) recordConsent(
 	return auditlog.Consent{
 		Header: executor.newHeader(auditlog.TypeConsent), Hospital: hospital.Name, Consent: *consent,
 	}, nil
+}
+
+// isConsentKept reports whether the consent of hospital outlasts new terms of view. That of a former participant keeps
+// its choice of workstations for a return.
+func (executor *Executor) isConsentKept(view *membership.Membership, hospital string, consent membership.Consent) bool {
+	if slices.Contains(view.Terms.Participants, hospital) {
+		return true
+	}
+	names, isKnown := consent.GetChoice()
+	return !executor.isBeforeProtocol6 && membership.FindHospital(view.Hospitals, hospital) >= 0 &&
+		(len(names) > 0 || !isKnown || consent.History.HasAddedWorkstations)
 }

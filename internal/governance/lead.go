@@ -133,7 +133,16 @@ func (executor *Executor) createLeadQuery(
 	created.Configuration, _ = parent.Configuration.MergeChanges(change.Configuration) // It removes no key.
 	study := *parent.GetStudy(terms.Study)
 	study.QueryCount++
-	return executor.createStudy(replaceStudy(parent.GetConsortium(), study), &created)
+	policy, _ := change.GetPolicy()
+	if !executor.isBeforeProtocol6 {
+		study.QueryRho += policy.MaxRho
+		err = parent.Settings.CheckLeadQueryRho(policy.MaxRho, parent.QueryRho)
+	}
+	members, creationErr := executor.createStudy(replaceStudy(parent.GetConsortium(), study), &created)
+	if err := cmp.Or(creationErr, err); err != nil {
+		return nil, err
+	}
+	return members, nil
 }
 
 // checkLeadSettings leaves the timeouts, and all that the terms of a query do not show, to a quorum.

@@ -43,6 +43,9 @@ func (executor *Executor) admitQuery(view *membership.Membership) error {
 		return fmt.Errorf("the query has privacy=%s and names %d workstations, expected privacy=exact with names or "+
 			"privacy=differential without", privacy, len(query.Workstations))
 	}
+	if err := view.Settings.CheckQueryNoise(); err != nil && !executor.isBeforeProtocol6 {
+		return err
+	}
 	if isExact {
 		err := cmp.Or(checkCohortHospitals(view), executor.checkOverlap(view, view.Terms.Participants...))
 		if err != nil {

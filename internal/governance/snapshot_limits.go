@@ -20,7 +20,8 @@ const (
 func checkConsentSizes(members *membership.Membership, hospital *membership.Hospital, added *membership.Consent) error {
 	sizeBytes := 0
 	for _, study := range members.ListStudies() {
-		names := study.Consents[hospital.Name].Workstations
+		consent := study.Consents[hospital.Name]
+		names, _ := consent.GetChoice()
 		if study.GetID() == added.Study {
 			names = added.Workstations
 		}

@@ -282,8 +282,8 @@ func (executor *Executor) issueTerms(view *membership.Membership) error {
 	view.Terms.Version++
 	view.TermsDigest = view.Terms.ComputeDigest(executor.studies.Ledger)
 	view.Consents = maps.Clone(view.Consents)
-	maps.DeleteFunc(view.Consents, func(name string, _ membership.Consent) bool {
-		return !slices.Contains(view.Terms.Participants, name)
+	maps.DeleteFunc(view.Consents, func(name string, consent membership.Consent) bool {
+		return !executor.isConsentKept(view, name, consent)
 	})
 	return cmp.Or(view.ValidateStudy(), view.CheckCohort()) // A default cohort may be too long.
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/identity"
@@ -21,6 +22,61 @@ type Consent struct {
 	Sequence  uint64             `json:"sequence"`
 	Key       identity.PublicKey `json:"key"`
 	Signature identity.Signature `json:"signature"`
+	// History is not signed. The ledger sets it in the stored consent, from protocol 6 on.
+	History ConsentHistory `json:"history,omitzero"`
+}
+
+// ConsentHistory is what the ledger keeps of a hospital's earlier consents to one study.
+type ConsentHistory struct {
+	// WideningCount counts the consents that have ended a departure or added a workstation.
+	WideningCount uint64 `json:"widening_count,omitempty"`
+	// HasAddedWorkstations reports that one of them had workstations outside the choice before it.
+	HasAddedWorkstations bool `json:"added_workstations,omitempty"`
+	// IsByLaterKey reports that the key of the consent has replaced the hospital's element of Membership.FirstKeys.
+	IsByLaterKey bool `json:"later_key,omitempty"`
+	// Choice is set in a departure, unless protocol 5 has lost it.
+	Choice *WorkstationChoice `json:"choice,omitempty"`
+}
+
+// WorkstationChoice holds the Consent.Workstations with which a hospital has last joined.
+type WorkstationChoice struct {
+	Names []string `json:"names,omitempty"`
+}
+
+// GetChoice returns the Workstations of the latest join, which is empty for all or without a join.
+func (consent *Consent) GetChoice() (names []string, isKnown bool) {
+	switch {
+	case !consent.HasLeft:
+		return consent.Workstations, true
+	case consent.History.Choice == nil:
+		return nil, false
+	}
+	return consent.History.Choice.Names, true
+}
+
+// ComputeHistory returns the History of consent, which follows previous. That is zero for the first.
+func (consent *Consent) ComputeHistory(previous *Consent) ConsentHistory {
+	history := previous.History
+	history.Choice = nil
+	chosen, isKnown := previous.GetChoice()
+	if consent.HasLeft {
+		if isKnown {
+			history.Choice = &WorkstationChoice{chosen}
+		}
+		return history
+	}
+	sorted := slices.Sorted(slices.Values(chosen))
+	isAdded := func(name string) bool {
+		_, isFound := slices.BinarySearch(sorted, name)
+		return !isFound
+	}
+	isAdding := !isKnown ||
+		len(chosen) > 0 && (len(consent.Workstations) == 0 || slices.ContainsFunc(consent.Workstations, isAdded))
+	history.HasAddedWorkstations = history.HasAddedWorkstations || isAdding
+	if isAdding || previous.HasLeft {
+		history.WideningCount++
+	}
+	return history
 }
 
 // Sign sets Key and Signature.
@@ -45,12 +101,31 @@ func (consent *Consent) Validate() error {
 	if consent.HasLeft && len(consent.Workstations) > 0 {
 		return errors.New("the consent leaves the study and names workstations, expected only one of the two")
 	}
+	if consent.History != (ConsentHistory{}) {
+		return errors.New("the consent has a history, which only the ledger sets")
+	}
 	return validateNameSet("workstations", consent.Workstations)
 }
 
 // IncludesWorkstation reports whether consent lets the hospital's workstation with name take part.
 func (consent *Consent) IncludesWorkstation(name string) bool {
 	return !consent.HasLeft && (len(consent.Workstations) == 0 || slices.Contains(consent.Workstations, name))
+}
+
+// RecordFirstKeys follows each change of the hospitals of previous.
+func (membership *Membership) RecordFirstKeys(previous *Membership) {
+	keysByName := map[string]identity.PublicKey{}
+	for _, hospital := range membership.Hospitals {
+		keysByName[hospital.Name] = hospital.Key
+	}
+	for _, hospital := range previous.Hospitals {
+		_, isRecorded := membership.FirstKeys[hospital.Name]
+		if !isRecorded && keysByName[hospital.Name] != hospital.Key {
+			keys := map[string]identity.PublicKey{hospital.Name: hospital.Key}
+			maps.Copy(keys, membership.FirstKeys)
+			membership.FirstKeys = keys
+		}
+	}
 }
 
 // FindConsent returns the answer to the current terms by the current key of hospital. Everybody has joined study 0.

@@ -25,6 +25,35 @@ var differentialNames = []string{
 // IsDifferential reports the policy PrivacyDifferential.
 func (settings *Settings) IsDifferential() bool { return settings.Privacy == PrivacyDifferential }
 
+// HasEnoughNoise reports whether a release may be exempt from the rules for those without noise.
+func (settings *Settings) HasEnoughNoise() bool {
+	return settings.IsDifferential() && settings.RoundRho <= differential.MaxReleaseRho
+}
+
+// CheckQueryNoise refuses the settings of a query whose answer would be nearly exact, but exempt from the rules for
+// exact ones. It tests MaxRho, which the terms fix.
+func (settings *Settings) CheckQueryNoise() error {
+	if settings.MaxRho <= differential.MaxReleaseRho {
+		return nil
+	}
+	return fmt.Errorf("the query has max_rho=%v, expected at most %v (epsilon 4.7 at delta 1e-5), because less noise "+
+		"would not hide one patient; lower epsilon, or use privacy=exact", settings.MaxRho, differential.MaxReleaseRho)
+}
+
+// CheckLeadQueryRho limits the max_rho of a lead's query, after those that have cost spentRho together. settings are
+// those of the lead's study. Repeated answers can be averaged, so their sum has the limit of one release.
+func (settings *Settings) CheckLeadQueryRho(queryRho, spentRho differential.Decimal) error {
+	switch {
+	case settings.IsDifferential() && queryRho > settings.MaxRho:
+		return fmt.Errorf("the query has max_rho=%v, expected at most the %v of the study without a quorum; lower "+
+			"epsilon", queryRho, settings.MaxRho)
+	case spentRho+queryRho > differential.MaxReleaseRho:
+		return fmt.Errorf("the lead's queries would have max_rho=%v together, expected at most %v without a quorum",
+			spentRho+queryRho, differential.MaxReleaseRho)
+	}
+	return nil
+}
+
 // GetDelta returns Delta or its default.
 func (settings *Settings) GetDelta() float64 {
 	return cmp.Or(settings.Delta, differential.DefaultDelta)

@@ -61,6 +61,9 @@ type Membership struct {
 	Study
 	// Studies holds the others by ID, from 1. The slice is immutable too, so a round encodes only those that change.
 	Studies []*wire.Immutable[Study] `json:"-" cbor:"studies,omitempty"`
+	// FirstKeys holds, by hospital name, the first key that a vote has replaced or removed from protocol 6 on. It is
+	// immutable.
+	FirstKeys map[string]identity.PublicKey `json:"-" cbor:"first_keys,omitempty"`
 	// consortium is nil if Study is study 0.
 	consortium *Membership
 }

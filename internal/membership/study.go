@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -25,13 +26,16 @@ type Study struct {
 	// The remaining fields are zero in study 0. Terms is replaced, and never modified.
 	Terms       *Terms      `json:"-" cbor:"terms,omitempty"`
 	TermsDigest wire.Digest `json:"-" cbor:"terms_digest,omitzero"`
-	// Consents holds each participant's latest by name, which may be to earlier terms. It is immutable.
+	// Consents holds each participant's latest by name, which may be to earlier terms, and that of a former
+	// participant which has chosen workstations. It is immutable.
 	Consents map[string]Consent `json:"-" cbor:"consents,omitempty"`
 	// IsPausedByLead is separate from IsPaused, so that the lead cannot end a quorum's pause.
 	IsPausedByLead bool `json:"-" cbor:"paused_by_lead,omitempty"`
 	// QueryCount and RollbackCount count the lead's queries and rollbacks without a vote.
 	QueryCount    int `json:"-" cbor:"query_count,omitempty"`
 	RollbackCount int `json:"-" cbor:"rollback_count,omitempty"`
+	// QueryRho is the sum of max_rho over the lead's queries, from protocol 6 on.
+	QueryRho differential.Decimal `json:"-" cbor:"query_rho,omitempty"`
 	// HasReleased is set by the first round that is published or fails.
 	HasReleased bool `json:"-" cbor:"released,omitempty"`
 	// IsEnded is final. A deleted study has ended, and keeps no model.

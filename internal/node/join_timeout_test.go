@@ -24,7 +24,7 @@ func TestIdleLedgerStartsAQueryAfterItsJoinTimeout(t *testing.T) {
 		CollusionLimit: 1, RoundLimit: 1, Query: &membership.Query{Definition: []byte("{}")},
 	}
 	settings := map[string]string{
-		"privacy": "differential", "privacy_unit": "patient", "clip_norm": "1", "round_rho": "1", "max_rho": "1",
+		"privacy": "differential", "privacy_unit": "patient", "clip_norm": "1", "round_rho": "0.5", "max_rho": "0.5",
 	}
 	file := manifest.NewZeroFile()
 	cluster.ApproveUpload(governance.NewStudyChange(plan, manifest, file, settings, nil), file)

@@ -149,6 +149,8 @@ type Roster struct {
 	// SpentRhos is parallel to Members, or empty. Under differential privacy, it holds the cost of each one's earlier
 	// releases in all studies.
 	SpentRhos []differential.Decimal `cbor:",omitempty"`
+	// PatientRhos is parallel to SpentRhos, or empty. It holds differential.Charges.PatientRho.
+	PatientRhos []differential.Decimal `cbor:",omitempty"`
 	// The remaining fields are zero in study 0. The masks depend on the roster's digest, and so on the study's terms.
 	Study          membership.StudyID `cbor:",omitempty"`
 	TermsDigest    wire.Digest        `cbor:",omitzero"`
@@ -157,12 +159,15 @@ type Roster struct {
 	LeftHospitals []string `cbor:",omitempty"`
 }
 
-// GetSpentRho returns the element of SpentRhos at position, or 0.
-func (roster *Roster) GetSpentRho(position int) differential.Decimal {
+// GetCharges returns the elements of SpentRhos and PatientRhos at position, or zero.
+func (roster *Roster) GetCharges(position int) (charges differential.Charges) {
 	if position < len(roster.SpentRhos) {
-		return roster.SpentRhos[position]
+		charges.TotalRho = roster.SpentRhos[position]
 	}
-	return 0
+	if position < len(roster.PatientRhos) {
+		charges.PatientRho = min(roster.PatientRhos[position], charges.TotalRho)
+	}
+	return charges
 }
 
 // GetCollusionLimit returns the number of the roster's hospitals that are assumed to collude.

@@ -38,8 +38,10 @@ func (state *State) checkUnmaskingIsSafe(roster *Roster, isSurvivor []bool, acti
 		return isSurvivor[position] && maxCoverRatio*roster.GetMemberWeight(position).SampleCount >= maxWeight
 	})
 	minCoverCount := computeMinCoverCount(minSurvivorCount)
-	// Noise hides an update whatever the others weigh, and its roster has no weight floor.
-	if coverCount < minCoverCount && !state.Study.Settings.IsDifferential() {
+	// Enough noise hides an update whatever the others weigh, and a roster with noise has no weight floor.
+	settings := &state.Study.Settings
+	isHidden := settings.HasEnoughNoise() || settings.IsDifferential() && state.Snapshot.IsBeforeProtocol6()
+	if coverCount < minCoverCount && !isHidden {
 		return fmt.Errorf("%d workstations with at least 1/%d of the largest weight (%d) %s outside the %d hospitals "+
 			"with the most, expected at least %d",
 			coverCount, maxCoverRatio, maxWeight, action, faultLimit, minCoverCount)

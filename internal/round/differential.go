@@ -42,16 +42,25 @@ func (roster *Roster) assignNoise(context *Context) error {
 		variance := calibration.ComputeVariance(clipScale, max(1, memberCount))
 		roster.NoiseVariances = append(roster.NoiseVariances, variance)
 	}
-	if spentRhos := context.Snapshot.WorkstationRhos; len(spentRhos) > 0 {
-		for _, member := range roster.Members {
-			name := context.Membership.Workstations[member.Workstation].Name
-			roster.SpentRhos = append(roster.SpentRhos, spentRhos[name])
-		}
-	}
+	roster.SpentRhos = roster.listMemberRhos(context, context.Snapshot.WorkstationRhos)
+	roster.PatientRhos = roster.listMemberRhos(context, context.Snapshot.PatientRhos)
 	encoding := context.Study.Settings.GetEncoding(nil, len(roster.Members))
 	encoding.ClipScale = clipScale
 	roster.budgets = context.Study.Manifest.NewBudgets(encoding)
 	return nil
+}
+
+// listMemberRhos returns the element of rhosByName for each member, or nil if it has none at all.
+func (roster *Roster) listMemberRhos(
+	context *Context, rhosByName map[string]differential.Decimal,
+) (rhos []differential.Decimal) {
+	if len(rhosByName) == 0 {
+		return nil
+	}
+	for _, member := range roster.Members {
+		rhos = append(rhos, rhosByName[context.Membership.Workstations[member.Workstation].Name])
+	}
+	return rhos
 }
 
 // checkCoverage requires that the survivors outside any f hospitals have added the noise that round_rho needs.
@@ -106,13 +115,21 @@ func (context *Context) getLastLowCoverageRound() uint64 {
 	return last + context.Domain.Round - 1 - previous
 }
 
-// chargeWorkstations returns the next Snapshot.WorkstationRhos.
-func (state *State) chargeWorkstations() map[string]differential.Decimal {
+// chargePatients returns the next Snapshot.PatientRhos.
+func (state *State) chargePatients() map[string]differential.Decimal {
+	if state.Study.Settings.PrivacyUnit != differential.Patient || state.Snapshot.IsBeforeProtocol6() {
+		return state.Snapshot.PatientRhos
+	}
+	return state.chargeWorkstations(state.Snapshot.PatientRhos)
+}
+
+// chargeWorkstations returns previous, which is indexed by workstation name, with the cost of the ended round.
+func (state *State) chargeWorkstations(previous map[string]differential.Decimal) map[string]differential.Decimal {
 	if !state.Study.Settings.IsDifferential() || !mayHaveReleased(state.Result) {
-		return state.Snapshot.WorkstationRhos
+		return previous
 	}
 	spentRhos := map[string]differential.Decimal{}
-	maps.Copy(spentRhos, state.Snapshot.WorkstationRhos)
+	maps.Copy(spentRhos, previous)
 	for workstation := range state.creditIndexes {
 		spentRhos[state.Membership.Workstations[workstation].Name] += state.Study.Settings.RoundRho
 	}

@@ -157,7 +157,7 @@ func TestEveryPossibleReleaseIsCharged(t *testing.T) {
 		}
 		state.openNextRound()
 		state.sealRoster(listCheckIns(counts))
-		if actual := state.Roster.GetSpentRho(3); actual != test.chargedCount*testRoundRho {
+		if actual := state.Roster.GetCharges(3).TotalRho; actual != test.chargedCount*testRoundRho {
 			t.Errorf("%s: the next roster states rho=%v, expected %d rounds", name, actual, test.chargedCount)
 		}
 	}

@@ -178,7 +178,8 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 		Certifier:  *state.Committee,
 		UnixMillis: state.UnixMillis,
 
-		WorkstationRhos:     state.chargeWorkstations(),
+		WorkstationRhos:     state.chargeWorkstations(state.Snapshot.WorkstationRhos),
+		PatientRhos:         state.chargePatients(),
 		FirstProtocol4Round: state.Snapshot.GetFirstProtocol4Round(),
 	}
 	next.Investigation = state.nextSubject

@@ -62,6 +62,8 @@ type Snapshot struct {
 	IsHalted bool `cbor:",omitempty"`
 	// WorkstationRhos holds, by name, the cost of the releases of all studies that have credited each workstation.
 	WorkstationRhos map[string]differential.Decimal `cbor:",omitempty"`
+	// PatientRhos holds the part of WorkstationRhos, from protocol 6 on, that is for privacy_unit=patient.
+	PatientRhos map[string]differential.Decimal `cbor:",omitempty"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.
 	FirstProtocol4Round uint64 `cbor:",omitempty"`
 }

@@ -288,6 +288,8 @@ func newQueryChange(name string, hospitals []int, isDifferential bool) governanc
 	settings := newExactSettings()
 	if isDifferential {
 		settings = newDifferentialSettings(1)
+		settings["round_rho"] = "0.25"
+		settings["max_rho"] = "0.25"
 		manifest.Tensors[0].DType = safetensors.F64
 		manifest.Tensors = append(manifest.Tensors, model.TensorSpec{
 			Name: model.NoiseTensorName, DType: safetensors.F64, Rule: model.Summed,

@@ -54,6 +54,22 @@ func (client *Client) GetStudyName() string {
 	return cmp.Or(client.studyName, membership.FoundingStudyName)
 }
 
+// GetChosenWorkstations returns the Consent.Workstations that add none to the hospital's own last choice for study.
+func (client *Client) GetChosenWorkstations(study *governance.StudyDetail) ([]string, error) {
+	const remedy = "expected --workstations NAMES or --all-workstations"
+	previous := &study.Consent
+	names, isKnown := previous.GetChoice()
+	switch {
+	case !isKnown:
+		return nil, fmt.Errorf("the ledger has not kept with which workstations the hospital had joined study %q "+
+			"before it left; %s", study.Terms.Name, remedy)
+	case previous.History.HasAddedWorkstations && previous.Key != client.dialer.Key.GetPublicKey():
+		return nil, fmt.Errorf("workstations were added to study %q, and another key of the hospital has signed the "+
+			"last consent; %s", study.Terms.Name, remedy)
+	}
+	return names, nil
+}
+
 // SubmitConsent completes consent for the terms of study, signs it and waits until the ledger has executed it.
 func (client *Client) SubmitConsent(
 	ctx context.Context, study *governance.StudyDetail, consent membership.Consent,

@@ -47,7 +47,7 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 	defer trust.mutex.Unlock()
 	if opening.Terms != nil {
 		if trust.hospitalKey == (identity.PublicKey{}) {
-			trust.hospitalKey = source.getFirstAcceptance(opening).Key
+			trust.hospitalKey = cmp.Or(source.ConfirmedKey, source.getFirstAcceptance(opening).Key)
 			trust.revision++
 		}
 		return trust.checkConsentLocked(opening, source)

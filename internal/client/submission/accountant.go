@@ -29,8 +29,35 @@ type account struct {
 // accountantState is the format of Accounting.State.
 type accountantState struct {
 	Studies map[string]account `json:"studies"`
-	// TotalRho exceeds the sum over Studies if the ledger has stated charges that this state had lost.
-	TotalRho differential.Decimal `json:"total_rho"`
+	// Charges exceeds the sum over Studies if the ledger has stated charges that this state had lost.
+	differential.Charges
+}
+
+func (spent account) getCharges() differential.Charges {
+	return differential.NewCharges(spent.Unit, spent.SpentRho)
+}
+
+func (state *accountantState) sumStudies() (sum differential.Charges) {
+	for _, spent := range state.Studies {
+		sum = sum.Add(spent.getCharges())
+	}
+	return sum
+}
+
+// Total bounds what all studies with differential privacy together reveal about one Unit.
+type Total struct {
+	Unit differential.Unit
+	Rho  differential.Decimal
+}
+
+// newTotal states charges for a workstation only if all of them are known to be for that unit. The ledger has no unit
+// for those of protocol 5.
+func (state *accountantState) newTotal(charges differential.Charges) Total {
+	unit := differential.Patient
+	if charges.PatientRho == 0 && state.Charges == state.sumStudies() {
+		unit = differential.Workstation
+	}
+	return Total{unit, charges.GetRho(unit)}
 }
 
 // Accountant limits a workstation's privacy budget over all its studies. It is safe for concurrent use.
@@ -55,6 +82,8 @@ func NewAccountant(config Accounting) (*Accountant, error) {
 		return nil, errors.New("the record of the spent privacy budget (an agent's privacy-budget.json) is " +
 			"damaged; without it, the workstation counts only what the ledger states")
 	}
+	// The state of an earlier release has no PatientRho.
+	result.state.PatientRho = max(result.state.PatientRho, result.state.sumStudies().PatientRho)
 	if result.unit != "" {
 		if err := result.unit.Validate(); err != nil {
 			return nil, err
@@ -72,27 +101,38 @@ func NewAccountant(config Accounting) (*Accountant, error) {
 	return result, nil
 }
 
+// HasLimit reports whether Accounting.MaxEpsilon is set.
+func (accountant *Accountant) HasLimit() bool { return accountant.hasLimit }
+
 // GetBudget returns the budget of the opening's study, or nil without differential privacy, and what all studies have
 // cost. The certified sum replaces a record that was lost.
-func (accountant *Accountant) GetBudget(opening *Opening) (budget *differential.Budget, totalRho differential.Decimal) {
+func (accountant *Accountant) GetBudget(opening *Opening) (*differential.Budget, Total) {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
-	return accountant.getBudgetLocked(opening)
+	budget, charges := accountant.getBudgetLocked(opening)
+	return budget, accountant.state.newTotal(charges)
+}
+
+// GetSpent returns what the study with name has cost by the accountant's own record, and what all studies have.
+func (accountant *Accountant) GetSpent(name string) (differential.Decimal, Total) {
+	accountant.mutex.Lock()
+	defer accountant.mutex.Unlock()
+	return accountant.state.Studies[name].SpentRho, accountant.state.newTotal(accountant.state.Charges)
 }
 
 func (accountant *Accountant) getBudgetLocked(
 	opening *Opening,
-) (budget *differential.Budget, totalRho differential.Decimal) {
+) (budget *differential.Budget, charges differential.Charges) {
 	own := accountant.state.Studies[opening.getStudyName()]
 	budget = opening.Settings.GetBudget(max(own.SpentRho, opening.SpentRho))
 	if budget == nil {
-		return nil, accountant.state.TotalRho
+		return nil, accountant.state.Charges
 	}
-	otherRho := accountant.state.TotalRho - own.SpentRho
+	others := accountant.state.Subtract(own.getCharges())
 	if accountant.hasLimit {
-		budget.MaxRho = min(budget.MaxRho, accountant.maxRho-min(otherRho, accountant.maxRho))
+		budget.MaxRho = min(budget.MaxRho, accountant.maxRho-min(others.GetRho(budget.Unit), accountant.maxRho))
 	}
-	return budget, otherRho + budget.SpentRho
+	return budget, others.Add(differential.NewCharges(budget.Unit, budget.SpentRho))
 }
 
 // findOtherUnit returns a unit whose budget a round of study with unit would mix with its own, or "".
@@ -101,6 +141,9 @@ func (accountant *Accountant) findOtherUnit(study string, unit differential.Unit
 		if spent.Unit != unit && (name == study || accountant.hasLimit) {
 			return spent.Unit
 		}
+	}
+	if accountant.hasLimit && unit == differential.Workstation && accountant.state.PatientRho > 0 {
+		return differential.Patient
 	}
 	if accountant.unit != unit {
 		return accountant.unit
@@ -137,22 +180,22 @@ func (accountant *Accountant) checkRoundLocked(opening *Opening) error {
 
 // AdoptTotal takes what all studies have cost the workstation according to the roster of the opening's round. That
 // covers the charges of a lost disk, and those of a copy of the key in another directory.
-func (accountant *Accountant) AdoptTotal(opening *Opening, certifiedRho differential.Decimal) {
+func (accountant *Accountant) AdoptTotal(opening *Opening, certified differential.Charges) {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
-	_, totalRho := accountant.getBudgetLocked(opening)
-	accountant.state.TotalRho += certifiedRho - min(totalRho, certifiedRho)
+	_, known := accountant.getBudgetLocked(opening)
+	accountant.state.Charges = accountant.state.Add(known.Merge(certified).Subtract(known))
 }
 
 // ChargeRound must succeed before any part of an update leaves the process.
 func (accountant *Accountant) ChargeRound(opening *Opening) error {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
-	budget, totalRho := accountant.getBudgetLocked(opening)
+	budget, charges := accountant.getBudgetLocked(opening)
 	if err := accountant.checkRoundLocked(opening); err != nil || budget == nil {
 		return err
 	}
-	accountant.state.TotalRho = totalRho + budget.RoundRho
+	accountant.state.Charges = charges.Add(differential.NewCharges(budget.Unit, budget.RoundRho))
 	accountant.state.Studies[opening.getStudyName()] = account{budget.Unit, budget.SpentRho + budget.RoundRho}
 	if err := accountant.save(wire.AddChecksum(canonical.EncodeJSON(accountant.state))); err != nil {
 		return fmt.Errorf("save the spent privacy budget: %w", err)

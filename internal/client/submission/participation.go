@@ -61,7 +61,7 @@ type verifiedRoster struct {
 	weight   model.Weight
 	encoding model.Encoding
 	budgets  model.Budgets
-	spentRho differential.Decimal
+	charges  differential.Charges
 }
 
 func (roster *verifiedRoster) getBudget() uint64 { return roster.budgets.ComputeBudget(roster.weight) }
@@ -169,7 +169,7 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	encoding := participation.opening.GetEncoding(roster)
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, content: roster, position: position, weight: weight,
-		encoding: encoding, spentRho: roster.GetSpentRho(position),
+		encoding: encoding, charges: roster.GetCharges(position),
 		budgets: participation.opening.Manifest.NewBudgets(encoding),
 	}
 	return entry, weight, nil
@@ -233,11 +233,11 @@ func (participation *Participation) GetEncoding() model.Encoding {
 	return participation.roster.encoding
 }
 
-// GetSpentRho returns the argument of Accountant.AdoptTotal. VerifyRoster must have succeeded.
-func (participation *Participation) GetSpentRho() differential.Decimal {
+// GetCharges returns the argument of Accountant.AdoptTotal. VerifyRoster must have succeeded.
+func (participation *Participation) GetCharges() differential.Charges {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
-	return participation.roster.spentRho
+	return participation.roster.charges
 }
 
 // GetBudget returns the largest L2 norm that Mask accepts. VerifyRoster must have succeeded.

@@ -53,18 +53,29 @@ func (opening *Opening) IsSameTask(other *Opening) bool {
 		opening.Model == other.Model
 }
 
+// joinedConsent identifies the consents that are equal or narrower, whichever key has signed them.
+type joinedConsent struct {
+	terms         wire.Digest
+	wideningCount uint64
+}
+
 // checkConsentLocked is CheckAcceptance for a study with terms. A quorum can certify any terms and replace the
-// hospital's key, so a key other than the known or the confirmed one can only renew the consent that one of those gave.
+// hospital's key, so any key but the confirmed one, or else the pinned one, can only renew the consent that this gave.
+// The workstation cannot read a study after a departure, so only the ledger's count shows that one has been undone.
 func (trust *Trust) checkConsentLocked(opening *Opening, source AcceptanceSource) error {
 	terms := opening.Terms
 	consent := opening.Consents[source.Hospital]
 	ledger := opening.Domain.Ledger
 	manifestDigest := wire.HashBytes(wire.Encode(&opening.Manifest))
+	joined := joinedConsent{consent.Terms, consent.History.WideningCount}
+	// The pin of a later hospital's workstation is from its first opening, which may follow a replacement.
+	isKnownKey := consent.Key == cmp.Or(source.ConfirmedKey, trust.hospitalKey) &&
+		(consent.Key == source.ConfirmedKey || !consent.History.IsByLaterKey)
 	switch {
 	case consent.HasLeft || consent.Terms != terms.ComputeDigest(ledger) || !consent.Verify(ledger):
 		return fmt.Errorf("hospital %q has not joined the current terms of study %q; its operator can run "+
 			"'fedledger study join %[2]s'", source.Hospital, terms.Name)
-	case consent.Key != trust.hospitalKey && consent.Key != source.ConfirmedKey && consent.Terms != trust.joinedTerms:
+	case !isKnownKey && joined != trust.joined:
 		return fmt.Errorf("study %q is joined by %s", terms.Name, describeUnknownKey(consent.Key, source.Hospital))
 	case !consent.IncludesWorkstation(source.Workstation):
 		return fmt.Errorf("hospital %q has joined study %q without workstation %q",
@@ -72,8 +83,8 @@ func (trust *Trust) checkConsentLocked(opening *Opening, source AcceptanceSource
 	case opening.Settings.GetPolicy() != terms.Policy || manifestDigest != terms.Manifest:
 		return fmt.Errorf("the policy or the model's tensors differ from the terms of study %q", terms.Name)
 	}
-	if trust.joinedTerms != consent.Terms {
-		trust.joinedTerms = consent.Terms
+	if trust.joined != joined {
+		trust.joined = joined
 		trust.revision++
 	}
 	if obstacle := opening.GetMembership().DescribePrivacyObstacle(source.Hospital); obstacle != "" {

@@ -38,8 +38,8 @@ type Trust struct {
 	acceptance membership.Acceptance
 	// hospitalKey is the key that may join a study: the first that this workstation has known, or that of acceptance.
 	hospitalKey identity.PublicKey
-	// joinedTerms is the digest of the latest terms that a trusted key has joined with this workstation.
-	joinedTerms wire.Digest
+	// joined is the latest consent that a trusted key has given with this workstation.
+	joined joinedConsent
 	// revision counts the changes of what MarshalState returns.
 	revision uint64
 }

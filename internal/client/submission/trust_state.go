@@ -46,6 +46,7 @@ type trustState struct {
 	Acceptance      membership.Acceptance     `json:"acceptance,omitzero"`
 	HospitalKey     identity.PublicKey        `json:"hospital_key,omitzero"`
 	JoinedTerms     wire.Digest               `json:"joined_terms,omitzero"`
+	WideningCount   uint64                    `json:"widening_count,omitzero"`
 }
 
 // MarshalState returns the argument of RestoreState and its revision, or nil if that is still knownRevision.
@@ -60,7 +61,8 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Epochs:     trust.verifier.ListEpochProofs(0),
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), CertifiedName: trust.certifiedName,
 		Standbys: trust.standbys, Opening: trust.opening.proof, FormerAddresses: trust.formerAddresses,
-		Acceptance: trust.acceptance, HospitalKey: trust.hospitalKey, JoinedTerms: trust.joinedTerms,
+		Acceptance: trust.acceptance, HospitalKey: trust.hospitalKey, JoinedTerms: trust.joined.terms,
+		WideningCount: trust.joined.wideningCount,
 	}
 	if len(trust.pins) > 0 {
 		current.Receipt, current.LaterPins = trust.pins[0], trust.pins[1:]
@@ -123,8 +125,8 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	trust.certifiedName = state.CertifiedName
 	trust.standbys = state.Standbys
 	trust.acceptance = state.Acceptance
-	trust.hospitalKey = cmp.Or(state.HospitalKey, state.Acceptance.Key)
-	trust.joinedTerms = state.JoinedTerms
+	trust.hospitalKey = cmp.Or(state.HospitalKey, state.Acceptance.Key, trust.hospitalKey)
+	trust.joined = joinedConsent{state.JoinedTerms, state.WideningCount}
 	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)
 	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators

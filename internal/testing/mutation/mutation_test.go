@@ -29,7 +29,7 @@ var failureMessage = regexp.MustCompile(`\w+_test\.go:\d+: .*|panic: .*`)
 var bugs = slices.Concat(
 	remoteChainBugs, relayBugs, lateRequestBugs,
 	safetyBugs, aggregateBugs, privacyBugs, creditBugs, deadlineBugs, livenessBugs, failoverBugs,
-	workstationStudyBugs,
+	workstationStudyBugs, consentBugs,
 	policyBugs, noiseBugs, studyBugs, studyAccessBugs, policyScheduleBugs, accessBugs,
 	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, dataLossBugs, trustBugs, upgradeBugs,
 )

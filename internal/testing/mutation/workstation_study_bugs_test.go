@@ -8,7 +8,7 @@ var workstationStudyBugs = []bug{{
 	detectors:   []string{"client/submission.TestQuorumCannotJoinAStudyForAHospital"},
 }, {
 	name: "study: any key joins for a hospital", file: "client/submission/task.go",
-	original: "case consent.Key != trust.hospitalKey", replacement: "case false && consent.Key != trust.hospitalKey",
+	original: "case !isKnownKey", replacement: "case false && !isKnownKey",
 	detectors: []string{"client/submission.TestQuorumCannotJoinAStudyForAHospital"},
 }, {
 	name: "study: any delivered trainer runs", file: "agent/study.go",
@@ -16,8 +16,9 @@ var workstationStudyBugs = []bug{{
 	detectors: []string{"agent.TestDeliveredCodeRunsOnlyWithItsAllowedDigest"},
 }, {
 	name: "study: a second directory has a new budget", file: "../workstation/mask.go",
-	original: "round.participation.GetSpentRho()", replacement: "0",
-	detectors: []string{"agent.TestSecondDirectoryWithTheSameKeyHasNoNewBudget"},
+	original:    "round.participation.GetCharges()",
+	replacement: "round.participation.GetCharges().Subtract(round.participation.GetCharges())",
+	detectors:   []string{"agent.TestSecondDirectoryWithTheSameKeyHasNoNewBudget"},
 }, {
 	name: "study: a withdrawn task's run goes on", file: "agent/advance_run.go",
 	original: " || !agent.advance.task.IsSame(task)", replacement: "",

@@ -130,7 +130,7 @@ func (current *participation) chargeUpdate(world *world, round *roundHistory, we
 		return
 	}
 	account := current.account
-	account.accountant.AdoptTotal(current.opening, current.participation.GetSpentRho())
+	account.accountant.AdoptTotal(current.opening, current.participation.GetCharges())
 	requireNoError(account.accountant.ChargeRound(current.opening), "charge a round")
 	account.minSpentRhos[round.study] = max(account.minSpentRhos[round.study], round.opening.Budget.SpentRho) + roundRho
 	round.noiseVariances[current.workstation] = weight.NoiseVariance
@@ -141,8 +141,8 @@ func (current *participation) chargeUpdate(world *world, round *roundHistory, we
 			expected += roundRho
 		}
 	}
-	if _, totalRho := account.accountant.GetBudget(current.opening); totalRho < expected {
-		world.fail("%s has spent %v in all studies, expected at least %v", current.name, totalRho, expected)
+	if _, total := account.accountant.GetBudget(current.opening); total.Rho < expected {
+		world.fail("%s has spent %v in all studies, expected at least %v", current.name, total.Rho, expected)
 	}
 }
 

@@ -1,0 +1,37 @@
+package mutation
+
+// consentBugs widen a consent, understate an epsilon, or take the name of a policy for its noise.
+var consentBugs = []bug{{
+	name: "epsilon: the units add up", file: "differential/budget.go",
+	original: "charges.PatientRho + 4*(", replacement: "charges.PatientRho + (",
+	detectors: []string{"../workstation.TestTotalEpsilonHoldsForItsUnit"},
+}, {
+	name: "epsilon: a query may have any", file: "membership/differential.go",
+	original: "if settings.MaxRho <= differential.MaxReleaseRho {", replacement: "if true {",
+	detectors: []string{"round.TestQueryWithTooLittleNoiseIsRefused"},
+}, {
+	name: "epsilon: a lead repeats a query", file: "governance/lead.go",
+	original: "study.QueryRho += policy.MaxRho", replacement: "",
+	detectors: []string{"round.TestLeadCannotAverageTheNoiseAway"},
+}, {
+	name: "epsilon: any noise is enough", file: "membership/differential.go",
+	original: " && settings.RoundRho <= differential.MaxReleaseRho", replacement: "",
+	detectors: []string{
+		"round.TestOnlyEnoughNoiseHidesAnUpdateAmongLightOnes",
+		"../workstation.TestPolicyWithTooLittleNoiseIsNotAllowedByItsName",
+	},
+}, {
+	name: "consent: the ledger keeps no history", file: "governance/consent.go",
+	original: "stored.History = consent.ComputeHistory(&previous)", replacement: "",
+	detectors: []string{
+		"round.TestChoiceOfWorkstationsOutlastsEachAbsence", "round.TestLedgerCountsEachWideningOfAConsent",
+	},
+}, {
+	name: "consent: a new key undoes a departure", file: "client/submission/task.go",
+	original: "consent.History.WideningCount}", replacement: "0}",
+	detectors: []string{"client/submission.TestReplacedKeyWidensNoConsentOfALaterHospital"},
+}, {
+	name: "consent: the first key of a study is trusted", file: "client/submission/task.go",
+	original: "!consent.History.IsByLaterKey", replacement: "true",
+	detectors: []string{"client/submission.TestReplacedKeyWidensNoConsentOfALaterHospital"},
+}}
