@@ -3,35 +3,15 @@
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
+from fedledger._random import use_secret_seeds
+
 if TYPE_CHECKING:
     import torch
 
 PATIENT_CLIP_NORM_KEY = "fedledger.patient_clip_norm"
 
 
-def _check_batches(batches: object) -> None:
-    """Refuse the standard iterables with which one patient can move the sum by more than `clip_norm`.
-
-    The checks read no patient's values, so a refusal reveals none.
-    """
-    from torch.utils import data
-
-    if isinstance(batches, data.Dataset) and not isinstance(batches, data.IterableDataset):
-        raise TypeError("batches is a Dataset, whose rows would be clipped visit by visit; expected a DataLoader")
-    if not isinstance(batches, data.DataLoader):
-        return
-    if getattr(batches.batch_sampler, "drop_last", False):
-        raise ValueError("batches has drop_last=True, so one patient could add or remove a whole batch; expected False")
-    sampler = getattr(batches.batch_sampler, "sampler", batches.sampler)
-    is_resampling = isinstance(sampler, data.RandomSampler) and (
-        sampler.replacement or len(sampler) != len(sampler.data_source)
-    )
-    if is_resampling or isinstance(sampler, data.WeightedRandomSampler):
-        raise ValueError(
-            f"batches has a {type(sampler).__name__} that can repeat or omit patients; expected each exactly once"
-        )
-
-
+@use_secret_seeds()
 def sum_patient_steps(
     network: "torch.nn.Module",
     compute_loss: "Callable[..., torch.Tensor]",
@@ -43,10 +23,14 @@ def sum_patient_steps(
 
     Each gradient is clipped to `clip_norm`, and one that is not finite counts as zero. A parameter with several of the
     `names` counts once for each, so that the result has the sensitivity `clip_norm` too.
+
+    The seeds are secret. With known ones, a patient would shift the dropout and augmentation of all later ones.
     """
     import torch
 
-    _check_batches(batches)
+    from fedledger._patient_loader import check_loader
+
+    check_loader(batches)
     parameters = {name: value.detach() for name, value in network.named_parameters() if value.requires_grad}
     first_names = {id(value): name for name, value in network.named_parameters()}
     sources = {
@@ -65,8 +49,10 @@ def sum_patient_steps(
 
     sums = {name: torch.zeros_like(parameters[source], dtype=torch.float64) for name, source in sources.items()}
     for batch in batches:
-        if isinstance(batch, torch.Tensor):  # Unpacking it would make the visits the first dimension.
-            raise TypeError("a batch is a Tensor, expected a sequence of tensors, as from a TensorDataset")
+        if not isinstance(batch, list | tuple):  # Unpacking a tensor would make the visits the first dimension.
+            raise TypeError(
+                f"a batch is a {type(batch).__name__}, expected a sequence of tensors, as from a TensorDataset"
+            )
         # vmap gives each patient a computation of its own, and refuses a layer that would update shared statistics.
         gradients = torch.func.vmap(
             torch.func.grad(compute_patient_loss), in_dims=(None, *[0] * len(batch)), randomness="different"

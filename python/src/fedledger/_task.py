@@ -145,8 +145,9 @@ class Task:
     ) -> Outcome:
         """Load the global model into `network`, and hand the sum of the patients' clipped steps to the agent.
 
-        The first dimension of each tensor of a batch is the patient. A row holds all visits of its patient, padded if
-        necessary, and no patient may have a second row. `compute_loss(network, *row)` returns the loss of one patient.
+        `batches` is a DataLoader that yields each row of its data set once, with the default `collate_fn`; any other
+        iterable is refused. A row is a tuple of tensors with all visits of its patient, padded if necessary, and no
+        patient may have a second row. `compute_loss(network, *row)` returns the loss of one patient.
         Neither a row nor its loss may depend on other patients, as it does through locally computed statistics.
         `patient_count` is public, so it should be a constant near the number of rows. The agent adds the noise.
         """

@@ -10,7 +10,20 @@ from typing import Any
 
 import pytest
 import torch
-from torch.utils.data import BatchSampler, DataLoader, RandomSampler, TensorDataset, WeightedRandomSampler
+from torch.utils.data import (
+    BatchSampler,
+    ConcatDataset,
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+    StackDataset,
+    Subset,
+    SubsetRandomSampler,
+    TensorDataset,
+    WeightedRandomSampler,
+)
 
 import fedledger
 from file_task import create_task
@@ -41,7 +54,7 @@ def test_sum_equals_a_loop_over_the_patients(example: Any) -> None:
     patients = example.generate_patients(9, seed=0)
     network = example.create_network()
     clip_norm = 2.0
-    actual = send_steps(network, example.compute_loss, [patients[:4], patients[4:]], clip_norm)
+    actual = send_steps(network, example.compute_loss, DataLoader(patients, 4), clip_norm)
     gradients = [
         torch.nn.utils.parameters_to_vector(
             torch.autograd.grad(example.compute_loss(network, *patient), list(network.parameters()))
@@ -61,7 +74,10 @@ def test_all_visits_of_one_patient_move_the_sum_by_at_most_the_clip_norm(
     others = example.generate_patients(5, seed=0).tensors
     outlier = (torch.ones(1, 8, 16), torch.full((1, 8), float(label)), torch.ones(1, 8))
     together = [torch.cat(pair) for pair in zip(others, outlier, strict=True)]
-    first, second = (send_steps(example.create_network(), example.compute_loss, [rows]) for rows in (others, together))
+    first, second = (
+        send_steps(example.create_network(), example.compute_loss, DataLoader(TensorDataset(*rows), 9))
+        for rows in (others, together)
+    )
     assert (second - first).norm().item() == pytest.approx(expected, abs=1e-6)
 
 
@@ -71,7 +87,7 @@ def test_parameter_with_two_tensors_of_the_model_counts_twice() -> None:
     fedledger.save_model(network.state_dict(), "model")
     network[1].weight = network[0].weight
     network[1].get_parameter("bias").requires_grad = False
-    total = send_steps(network, lambda run, row: 100 * run(row).sum(), [(torch.ones(1, 2),)])
+    total = send_steps(network, lambda run, row: 100 * run(row).sum(), DataLoader(TensorDataset(torch.ones(1, 2))))
     assert total.norm().item() == pytest.approx(CLIP_NORM)
     assert not total[-2:].any()
 
@@ -79,12 +95,46 @@ def test_parameter_with_two_tensors_of_the_model_counts_twice() -> None:
 PATIENTS = TensorDataset(torch.ones(4, 8, 2))
 
 
+class RepeatingDataset(IterableDataset[Any]):
+    def __iter__(self) -> Iterator[Any]:
+        return iter([PATIENTS[0]] * 2)
+
+
+class RepeatingLoader(DataLoader[Any]):
+    def __iter__(self) -> Any:
+        return iter([*super().__iter__()] * 2)
+
+
+class RepeatingSampler(SequentialSampler):
+    def __iter__(self) -> Iterator[int]:
+        return iter([0] * len(self))
+
+
 @pytest.mark.usefixtures("example")
 @pytest.mark.parametrize(
     ("batches", "expected"),
     [
         (PATIENTS, "batches is a Dataset"),
-        ([torch.ones(1, 8, 2)], "a batch is a Tensor"),
+        (DataLoader(PATIENTS.tensors[0]), "a batch is a Tensor"),  # type: ignore[arg-type,unused-ignore]
+        ([PATIENTS[:], PATIENTS[:]], "batches is a list"),
+        (iter(DataLoader(PATIENTS)), "expected a DataLoader"),
+        (RepeatingLoader(PATIENTS), "batches is a RepeatingLoader"),
+        (DataLoader(RepeatingDataset()), "IterableDataset"),
+        (DataLoader(PATIENTS, batch_size=None), "batch_size=None"),
+        (DataLoader(PATIENTS, None, sampler=BatchSampler(range(4), 3, drop_last=True)), "batch_size=None"),
+        (DataLoader(PATIENTS, batch_sampler=[[0, 0], [1, 2, 3]]), "its own batch_sampler"),
+        (DataLoader(PATIENTS, collate_fn=lambda rows: (rows[0][0].expand(9, 8, 2),)), "collate_fn"),
+        (DataLoader(PATIENTS, sampler=SubsetRandomSampler([0, 0, 1, 2, 3])), "SubsetRandomSampler"),
+        (DataLoader(PATIENTS, sampler=[0, 0, 1, 2]), "has a list"),
+        (DataLoader(PATIENTS, sampler=range(3)), "has a range"),
+        (DataLoader(PATIENTS, sampler=RepeatingSampler(PATIENTS)), "RepeatingSampler"),
+        (DataLoader(PATIENTS, sampler=DistributedSampler(PATIENTS, 3, 2)), "DistributedSampler"),
+        (DataLoader(PATIENTS, sampler=RandomSampler(PATIENTS, num_samples=4)), "RandomSampler"),
+        (DataLoader(Subset(PATIENTS, [3, -1])), "Subset that repeats"),
+        (DataLoader(ConcatDataset([PATIENTS, Subset(PATIENTS, [0])])), "ConcatDataset that repeats"),
+        (DataLoader(PATIENTS + TensorDataset(*PATIENTS[2:])), "ConcatDataset that repeats"),
+        (DataLoader(StackDataset(Subset(PATIENTS, [0, 0]))), "StackDataset that repeats"),
+        (DataLoader([PATIENTS[0], PATIENTS[0]]), "list that repeats"),  # type: ignore[arg-type,unused-ignore]
         (DataLoader(PATIENTS, batch_size=2, drop_last=True), "drop_last=True"),
         (DataLoader(PATIENTS, batch_sampler=BatchSampler(range(4), 2, drop_last=True)), "drop_last=True"),
         (DataLoader(PATIENTS, sampler=WeightedRandomSampler([9, 1, 1, 1], 4)), "WeightedRandomSampler"),
@@ -97,6 +147,41 @@ def test_batches_that_exceed_the_sensitivity_are_refused(batches: Any, expected:
     fedledger.save_model(network.state_dict(), "model")
     with pytest.raises((TypeError, ValueError), match=expected):
         send_steps(network, lambda run, row: run(row).sum(), batches)
+
+
+@pytest.mark.usefixtures("example")
+@pytest.mark.parametrize(
+    "create_loader",
+    [
+        lambda patients: DataLoader(patients, 3),
+        lambda patients: DataLoader(patients, 3, shuffle=True, num_workers=1),
+        lambda patients: DataLoader(patients, 3, sampler=SubsetRandomSampler(range(len(patients)))),
+        lambda patients: DataLoader(patients, batch_sampler=BatchSampler(RandomSampler(patients), 3, drop_last=False)),
+        lambda patients: DataLoader(Subset(patients, [0]) + Subset(patients, range(1, len(patients))), 3),
+        lambda patients: DataLoader(list(patients), 3),  # type: ignore[arg-type,unused-ignore]
+    ],
+)
+def test_each_patient_moves_the_sum_of_an_accepted_loader_by_the_clip_norm(create_loader: Any) -> None:
+    network = torch.nn.Linear(2, 1)
+    fedledger.save_model(network.state_dict(), "model")
+    visits = 10 * torch.randn(7, 8, 2, generator=torch.Generator().manual_seed(0))
+    whole, *neighbors = (
+        send_steps(network, lambda run, row: run(row).sum(), create_loader(TensorDataset(rows)))
+        for rows in [visits, *(visits[torch.arange(7) != index] for index in range(7))]
+    )
+    assert [(whole - neighbor).norm().item() for neighbor in neighbors] == pytest.approx([CLIP_NORM] * 7)
+
+
+@pytest.mark.usefixtures("example")
+def test_dropout_of_patients_does_not_follow_the_seed_of_the_trainer() -> None:
+    network = torch.nn.Sequential(torch.nn.Dropout(), torch.nn.Linear(100, 1))
+    fedledger.save_model(network.state_dict(), "model")
+    sums = []
+    for _ in range(2):
+        expected = torch.manual_seed(7).get_state()
+        sums.append(send_steps(network, lambda run, row: run(row).sum(), DataLoader(TensorDataset(torch.ones(1, 100)))))
+        assert torch.equal(torch.get_rng_state(), expected)
+    assert not torch.equal(*sums)
 
 
 def test_shuffled_batches_give_the_same_sum(example: Any) -> None:

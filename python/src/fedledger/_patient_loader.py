@@ -1,0 +1,78 @@
+"""Accepts only the loaders that provably yield each patient once, in a row of its own."""
+
+from collections.abc import Hashable, Sequence
+from typing import Any
+
+import torch
+from torch.utils import data
+
+
+def check_loader(batches: object) -> None:
+    """Refuse `batches` unless one patient changes only one of its rows.
+
+    The checks read types and indexes but no patient's values, so a refusal reveals none. They compare exact types,
+    because a subclass can iterate in any way.
+    """
+    if isinstance(batches, data.Dataset):
+        raise TypeError("batches is a Dataset, whose rows would be clipped visit by visit; expected a DataLoader")
+    if type(batches) is not data.DataLoader:
+        raise TypeError(
+            f"batches is a {type(batches).__name__}, which could repeat or omit patients; expected a DataLoader, "
+            "such as DataLoader(TensorDataset(features, labels), batch_size=500)"
+        )
+    if isinstance(batches.dataset, data.IterableDataset):
+        raise TypeError("batches has an IterableDataset, which could repeat or omit patients; expected a map-style one")
+    if type(batches.batch_sampler) is not data.BatchSampler:
+        raise ValueError(
+            "batches has batch_size=None or its own batch_sampler, so a row could be a visit or a repeated patient; "
+            "expected an integer batch_size"
+        )
+    if batches.batch_sampler.drop_last:
+        raise ValueError("batches has drop_last=True, so one patient could add or remove a whole batch; expected False")
+    if batches.collate_fn is not data.default_collate:
+        raise ValueError(
+            "batches has its own collate_fn, which could mix patients; expected the default, with any padding to a "
+            "fixed length in the Dataset"
+        )
+    row_keys = _list_row_keys(batches.dataset)
+    sampler = batches.batch_sampler.sampler
+    if not _has_fixed_indexes(sampler) or sorted(map(int, sampler)) != list(range(len(row_keys))):
+        raise ValueError(
+            f"batches has a {type(sampler).__name__} that can repeat or omit patients; expected each exactly once, as "
+            "with shuffle=True, and a Subset to select patients"
+        )
+    if len(set(row_keys)) != len(row_keys):
+        raise ValueError(f"batches has a {type(batches.dataset).__name__} that repeats a row; expected each once")
+
+
+def _has_fixed_indexes(sampler: object) -> bool:
+    """Return whether each iteration of `sampler` yields the same indexes, in any order."""
+    if type(sampler) is data.RandomSampler:
+        # A num_samples that equals the number of patients would be refused with one patient more.
+        return not sampler.replacement and sampler._num_samples is None
+    return type(sampler) in (data.SequentialSampler, data.SubsetRandomSampler, list, tuple, range)
+
+
+def _list_row_keys(dataset: Any) -> Sequence[Hashable]:
+    """Return a key for each row of `dataset`. Two are equal if PyTorch's wrappers lead them to the same row."""
+    if isinstance(dataset, data.Subset):
+        row_keys = _list_row_keys(dataset.dataset)
+        return [row_keys[int(index)] for index in dataset.indices]
+    if isinstance(dataset, data.ConcatDataset):
+        return [row_key for part in dataset.datasets for row_key in _list_row_keys(part)]
+    if isinstance(dataset, data.StackDataset):
+        parts = dataset.datasets.values() if isinstance(dataset.datasets, dict) else dataset.datasets
+        return list(zip(*map(_list_row_keys, parts), strict=True))
+    if isinstance(dataset, data.TensorDataset):
+        # Views of one tensor share their addresses. A constant label may be expanded, so all addresses must be equal.
+        addresses = [(tensor.data_ptr(), tensor.stride(0) * tensor.element_size()) for tensor in dataset.tensors]
+        return [tuple(start + index * stride for start, stride in addresses) for index in range(len(dataset))]
+    if isinstance(dataset, list | tuple):
+        return [_get_row_key(row) for row in dataset]
+    return [(id(dataset), index) for index in range(len(dataset))]
+
+
+def _get_row_key(row: object) -> Hashable:
+    if isinstance(row, list | tuple) and all(isinstance(field, torch.Tensor) and field.numel() for field in row):
+        return tuple(field.data_ptr() for field in row)
+    return id(row)
