@@ -23,16 +23,17 @@ _ReplyInspector: TypeAlias = Callable[[RecordDict], None]
 _LOGGER = logging.getLogger("fedledger.flower")
 
 
-def create_app(client: FlowerClient, inspect_reply: _ReplyInspector) -> ClientApp:
+def create_app(client: FlowerClient, inspect_reply: _ReplyInspector, restore_seeds: Callable[[], None]) -> ClientApp:
     """Return an app for `client`, which is not modified, without secure-aggregation mods.
 
-    `inspect_reply` gets the content of each reply before the mods change it.
+    `inspect_reply` gets the content of each reply before the mods change it. `restore_seeds` runs after the mods have
+    seen a message, and before the client does.
     """
     app = copy.copy(_convert_client(client))
     if app._call is not None:
-        app._call = _rebuild_mods(app._call, inspect_reply)
+        app._call = _rebuild_mods(app._call, inspect_reply, restore_seeds)
     app._registered_funcs = {
-        name: _rebuild_mods(handler, inspect_reply) for name, handler in app._registered_funcs.items()
+        name: _rebuild_mods(handler, inspect_reply, restore_seeds) for name, handler in app._registered_funcs.items()
     }
     return app
 
@@ -80,24 +81,31 @@ def _wrap_client_fn(client_fn: Callable[[Context], Client]) -> _Handler:
     return handler
 
 
-def _rebuild_mods(handler: _Handler, inspect_reply: _ReplyInspector) -> _Handler:
+def _rebuild_mods(handler: _Handler, inspect_reply: _ReplyInspector, restore_seeds: Callable[[], None]) -> _Handler:
     # Flower holds the mods of a handler only in nested closures, one for each mod.
     name = getattr(handler, "__qualname__", "")
     if name.startswith("ClientApp.__init__."):
         handler = _wrap_client_fn(inspect.getclosurevars(handler).nonlocals["client_fn"])
     if not name.startswith("make_ffn."):
-        return functools.partial(_call_inside_mods, handler, inspect_reply)
+        return functools.partial(_call_inside_mods, handler, inspect_reply, restore_seeds)
     variables = inspect.getclosurevars(handler).nonlocals
     mod = variables["_mod"]
-    call_next = _rebuild_mods(variables["_ffn"], inspect_reply)
+    call_next = _rebuild_mods(variables["_ffn"], inspect_reply, restore_seeds)
     if mod in (secagg_mod, secaggplus_mod):
         _LOGGER.warning("skipping %s, because fedledger itself aggregates securely", mod.__name__)
         return call_next
     return lambda message, context: mod(message, context, call_next)
 
 
-def _call_inside_mods(handler: _Handler, inspect_reply: _ReplyInspector, message: Message, context: Context) -> Message:
+def _call_inside_mods(
+    handler: _Handler,
+    inspect_reply: _ReplyInspector,
+    restore_seeds: Callable[[], None],
+    message: Message,
+    context: Context,
+) -> Message:
     names = [name for record in message.content.array_records.values() for name in record]
+    restore_seeds()
     reply = handler(message, context)
     if not reply.has_error():
         align_reply_arrays(reply.content, names)

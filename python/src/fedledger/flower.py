@@ -3,12 +3,11 @@
 import argparse
 import logging
 import os
-import pkgutil
 import re
 import sys
 import time
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -26,6 +25,7 @@ from fedledger._flower_records import (
     read_train_reply,
 )
 from fedledger._flower_ties import TieKeeper
+from fedledger._random import import_with_seeds
 
 __all__ = ["Adapter", "Config", "FlowerClient", "main"]
 
@@ -46,16 +46,16 @@ class Adapter:
         node_config: Config | None = None,
         run_config: Config | None = None,
         fit_config: Config | None = None,
+        restore_seeds: Callable[[], None] = lambda: None,
     ) -> None:
         self._ties = TieKeeper()
-        self._app = create_app(client, self._ties.inspect_reply)
+        self._app = create_app(client, self._ties.inspect_reply, restore_seeds)
         self._node_config = dict(node_config or {})
         self._run_config = dict(run_config or {})
         self._fit_config = dict(fit_config or {})
 
     def run_task(self, task: Task) -> Outcome:
         """Evaluate the global model, train it, save `Context.state` and send the result."""
-        seed_generators()
         saved_state = task.load_state(_STATE_NAME)
         context = Context(
             run_id=0,
@@ -86,6 +86,7 @@ class Adapter:
             return {}
 
     def _call_app(self, task: Task, context: Context, message_type: str) -> RecordDict:
+        seed_generators()
         try:
             reply = self._app(self._create_message(task, message_type), context)
         except KeyError as error:
@@ -197,11 +198,14 @@ def main() -> None:
     variables = {"partition-id": "FEDLEDGER_PARTITION_INDEX", "num-partitions": "FEDLEDGER_PARTITION_COUNT"}
     partition = {key: int(os.environ[variable]) for key, variable in variables.items() if variable in os.environ}
     sys.path.insert(0, str(project_path.parent.absolute()))
+    # Flower imports the app in a new process for each message, so a seed at the top of its module applies to each.
+    client, restore_seeds = import_with_seeds(client_name)
     adapter = Adapter(
-        pkgutil.resolve_name(client_name),
+        client,
         node_config=partition | dict(arguments.node_config),
         run_config=flatten_config(app_table.get("config", {})) | dict(arguments.run_config),
         fit_config=dict(arguments.fit_config),
+        restore_seeds=restore_seeds,
     )
     run_trainer(adapter.run_task, arguments.directory)
 

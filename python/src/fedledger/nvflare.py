@@ -13,7 +13,7 @@ from nvflare.client.config import ConfigKey
 from nvflare.client.in_process.api import InProcessClientAPI
 from nvflare.fuel.data_event.data_bus import DataBus
 
-from fedledger import Task, run_trainer, seed_generators
+from fedledger import Task, run_trainer
 from fedledger._nvflare_parameters import complete_parameters
 from fedledger._script import Script
 
@@ -63,8 +63,6 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         print(f"{key}: {value}")
 
     def _create_model(self, task: Task) -> FLModel:
-        # A script that seeds its generators at its start would otherwise repeat its noise in each new process.
-        seed_generators()
         exchange_format = self._options.exchange_format or ("pytorch" if "torch" in sys.modules else "numpy")
         return FLModel(
             params=task.get_state_dict() if exchange_format == "pytorch" else task.get_arrays(),

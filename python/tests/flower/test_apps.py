@@ -1,5 +1,6 @@
 """Unedited Flower apps. `make test-flower-versions` runs these tests at both ends of the declared version range."""
 
+import os
 import subprocess
 import sys
 import tomllib
@@ -136,6 +137,35 @@ def test_noise_of_the_app_does_not_follow_the_seed() -> None:
     app = ClientApp()
     app.train()(lambda message, context: create_reply(message, np.random.normal(size=4)))
     assert (run_round(Adapter(app)) != run_round(Adapter(app))).all()
+
+
+SEEDED_APP = """import random, numpy
+from flwr.client import ClientApp, NumPyClient
+numpy.random.seed(7)
+
+class Client(NumPyClient):
+    def evaluate(self, parameters, config):
+        print("draws", numpy.random.random(), random.random())
+        return 0.0, 1, {}
+
+    def fit(self, parameters, config):
+        self.evaluate(parameters, config)
+        return parameters, 1, {}
+
+app = ClientApp(lambda context: Client().to_client())
+"""
+
+
+def test_seed_of_the_module_applies_to_each_message(tmp_path: Path) -> None:
+    fedledger.save_model({"weight": np.zeros(4)}, tmp_path / "input")
+    (tmp_path / "client.py").write_text(SEEDED_APP)
+    fields = {"ROUND": "1", "DEADLINE": "0", "SEED": "0", "INPUT": "input", "OUTPUT": "output"}
+    environment = os.environ | {f"FEDLEDGER_{name}": value for name, value in fields.items()}
+    command = [sys.executable, "-m", "fedledger.flower", "client:app"]
+    output = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+    evaluation, training = (line.split()[1:] for line in output.splitlines() if line.startswith("draws"))
+    assert float(evaluation[0]) == float(training[0]) == np.random.RandomState(7).random()
+    assert evaluation[1] != training[1]
 
 
 def test_ledger_configuration_overrides_local_values() -> None:

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -102,9 +103,9 @@ def test_script_as_command_of_the_demo():
     assert fedledger.load_arrays("trained")["weight"] == pytest.approx([5] * 3, abs=1e-4)
 
 
-def run_command(source, *flags, **variables):
+def run_command(source, *flags, model=MODEL, **variables):
     """Run a script with `source` as the agent would."""
-    fedledger.save_model(MODEL, "model")
+    fedledger.save_model(model, "model")
     Path("client.py").write_text("import numpy, nvflare.client as flare\nflare.init()\n" + source)
     variables |= {"ROUND": "1", "DEADLINE": "0", "SEED": "1", "INPUT": "model", "OUTPUT": "trained"}
     environment = os.environ | {f"FEDLEDGER_{name}": value for name, value in variables.items()}
@@ -132,10 +133,30 @@ def test_demo_needs_a_sample_count():
     assert "put --sample-count N before the script" in run_command("", PARTITION_INDEX="0").stderr
 
 
-def test_seeded_script_draws_new_noise_in_each_process():
-    source = "numpy.random.seed(7)\nmodel = flare.receive()\nprint(numpy.random.random())\nflare.send(model)"
-    first, second = (float(run_command(source).stdout.split()[0]) for _ in range(2))
-    assert first != second
+def test_script_keeps_its_seed():
+    source = """import random, torch
+random.seed(7), numpy.random.seed(7), torch.manual_seed(7)
+model = flare.receive()
+print(random.random(), numpy.random.random(), torch.rand(1).item())
+flare.send(model)
+"""
+    expected = subprocess.check_output(
+        [sys.executable, "-c", "import numpy\n" + source.replace("flare.", "0 and flare.")], text=True
+    )
+    assert run_command(source).stdout.splitlines()[0] == expected.strip()
+
+
+def test_rounding_of_a_seeded_script_does_not_repeat():
+    source = """import torch
+numpy.random.seed(7), torch.manual_seed(7)
+flare.receive()
+flare.send(flare.FLModel(params={"weight": numpy.full(1000, 1.0005)}))
+"""
+    results = []
+    for _ in range(2):
+        assert run_command(source, model={"weight": np.ones(1000, np.float16)}).returncode == 0
+        results.append(fedledger.load_arrays("trained")["weight"])
+    assert not np.array_equal(*results)
 
 
 def test_configuration_and_exchange_format_reach_the_script():

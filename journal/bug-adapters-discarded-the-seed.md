@@ -1,0 +1,15 @@
+# The NVFlare and Flower adapters discarded a script's seed
+
+Found by two models' trials of the adapters.
+
+**How it showed.** A seeded `random_split` differed in each round, so the validation patients were trained on. On random labels, the ledger published a held-out accuracy of 1.0 with NVFlare, and 0.95 with Flower.
+
+**Cause.** Both adapters seeded the global generators for each task, so that a seeded script would not repeat its own noise.
+
+**Fix.** `fedledger-nvflare` leaves the generators alone. Flower imports an app again for each message, so `fedledger-flower` notes which generators the import has seeded, and restores those before each message.
+The others, and all of them around mods, still get secret seeds. Restoring all would have repeated the noise of an app without any seed, and merely keeping the sequence would have given `evaluate` and `fit` different splits.
+fedledger's rounding and noise never used the global generators.
+
+**Cost.** Noise that a seeded script adds by itself repeats, as it does under its framework. The manual says how to prevent that.
+
+**Tests.** `test_script_keeps_its_seed`, which replaces a test of the opposite rule, `test_rounding_of_a_seeded_script_does_not_repeat` and `test_seed_of_the_module_applies_to_each_message`.
