@@ -598,3 +598,25 @@ columns = {days = {min = 0, max = 1500, decimals = 0, bin_width = 50}, died.cate
 		}
 	}
 }
+
+// 150 censorings leave few patients at risk for the late deaths, whose number the bands distort.
+func TestProtectedStandardErrorHoldsTheExactOne(t *testing.T) {
+	var rows []querytest.Row
+	for _, part := range []struct {
+		days, died string
+		count      int
+	}{{"1", "1", 10}, {"2", "0", 150}, {"3", "1", 11}, {"4", "1", 10}, {"5", "0", 8}} {
+		row := querytest.Row{"arm": "A", "days": part.days, "died": part.died}
+		rows = append(rows, slices.Repeat([]querytest.Row{row}, part.count)...)
+	}
+	exact := indexValues(answerExactly(survivalQuery, rows, false))
+	exported := indexValues(answerExactly(survivalQuery, rows, true))
+	for day := 1; day <= 4; day++ {
+		name := fmt.Sprintf("survival curve/A/%d/standard_error", day)
+		actual, expected := exported[name], exact[name].Estimate
+		isCovered := actual.Low <= expected && expected <= actual.High && actual.High < 2.01*actual.Low
+		if hasFewSurvivors := day > 3; actual.IsSuppressed != hasFewSurvivors || !hasFewSurvivors && !isCovered {
+			t.Errorf("%s is %v, expected an interval around %g, or suppression after day 3", name, actual, expected)
+		}
+	}
+}

@@ -56,11 +56,12 @@ func (group *group) addSurvival() {
 			survival.Estimate = lowestEstimate
 			survival.Low = min(survival.Low, lowestEstimate)
 		}
-		standardError := newValue(point.standardError)
+		standardError := group.showStandardError(curve[index], eventTotal)
 		// A point near the noise is shown only if that has raised its number at risk, so the true number may be far
 		// below that of any replicate.
 		riskDeviation := group.noiseDeviation * math.Sqrt(float64(2*(len(events)-index)-1))
-		if math.IsNaN(point.standardError) || point.atRisk-point.eventCount < minRiskDeviationCount*riskDeviation {
+		isNearNoise := point.atRisk-point.eventCount < minRiskDeviationCount*riskDeviation
+		if !group.isExact && (math.IsNaN(point.standardError) || isNearNoise) {
 			standardError.High = math.Inf(1)
 		}
 		if !group.isExact || point.eventCount+point.censoredCount > 0 && !group.isSmall(curve[0].atRisk) {
@@ -68,6 +69,25 @@ func (group *group) addSurvival() {
 				showStep(point.eventCount, 1), showStep(point.censoredCount, 1), survival, standardError)
 		}
 	}
+}
+
+// showStandardError rounds Greenwood's error at point, after eventTotal events. One row changes it by a share of about
+// one in the events or in the survivors, so the grid is geometric. The grids are nested, so that equal errors at two
+// points do not narrow each other down.
+func (size protection) showStandardError(point survivalPoint, eventTotal float64) Value {
+	survivorCount := point.atRisk - point.eventCount
+	switch {
+	case size == 0 || eventTotal == 0:
+		return newValue(point.standardError)
+	case min(eventTotal, survivorCount) < float64(size):
+		return suppressed
+	}
+	step := math.Exp2(-math.Floor(math.Log2(min(eventTotal, survivorCount) / float64(size))))
+	start := math.Floor(math.Log2(point.standardError)/step) * step
+	// The factors exceed the rounding to 4 digits.
+	return Value{
+		Estimate: math.Exp2(start + step/2), Low: 0.999 * math.Exp2(start), High: 1.001 * math.Exp2(start+step),
+	}.transform(func(number float64) float64 { return roundToDigits(number, 4) })
 }
 
 // computeCurve knows the running totals of events and censorings only by their bands.
