@@ -112,7 +112,8 @@ func (manifest *Manifest) NewZeroFile() []byte {
 	return file
 }
 
-// parseSums returns the values of listSumTensors in a trainer's file. It refuses what the rows cannot have given.
+// parseSums returns the values of listSumTensors in a trainer's file. Without noise, it refuses what the rows cannot
+// have given. With noise, a refusal would reveal a row, so EncodeNoisyUpdate projects the sums to their limit instead.
 func (manifest *Manifest) parseSums(data []byte, encoding Encoding) ([][]int64, error) {
 	if !manifest.matchesSumEncoding(encoding) {
 		return nil, errors.New("summed tensors need F64 with privacy_unit=patient, or I64 without noise")
@@ -132,7 +133,7 @@ func (manifest *Manifest) parseSums(data []byte, encoding Encoding) ([][]int64, 
 		for index, element := range safetensors.SplitElements[[8]byte](tensors[tensorIndex], spec.CountElements()) {
 			value := int64(binary.LittleEndian.Uint64(element[:]))
 			magnitude := uint64(max(value, -value))
-			if magnitude > remainder {
+			if magnitude > remainder && !manifest.hasNoisySums() {
 				return nil, fmt.Errorf("sums: tensor %q, index %d: the values exceed those of %d rows with bound %g",
 					spec.Name, index, manifest.MaxRowCount, spec.Bound)
 			}

@@ -115,14 +115,32 @@ func TestSumsAtTheBoundAreExactOrMarked(t *testing.T) {
 
 func TestSumsBeyondTheBoundAreRefused(t *testing.T) {
 	weight := Weight{1, 4, differential.MinVariance}
-	noisy := Encoding{PrivacyUnit: differential.Patient, ClipScale: 1 << differential.ScaleBits}
 	for _, values := range [][]int64{{51, 0}, {-26, 25}, {math.MinInt64, 0}} {
 		manifest := newSummedManifest(safetensors.I64, 10, 2, 5)
 		_, err := encodeUpdate(manifest, nil, buildSums(values), Encoding{}, weight)
 		checkError(t, err, "exceed those of 10 rows with bound 5")
-		manifest = newSummedManifest(safetensors.F64, 10, 2, 5)
-		_, err = manifest.EncodeNoisyUpdate(make([]int32, 3), nil, buildSums(values), noisy, weight, 1, nil)
-		checkError(t, err, "exceed those of 10 rows with bound 5")
+	}
+}
+
+// Both neighbors get the same noise, so their difference is that of the projected sums.
+func TestRowBeyondMaxRowsMovesNoisySumsByAtMostOneRow(t *testing.T) {
+	const clipScale, bound = 1000, 5
+	manifest := newSummedManifest(safetensors.F64, 10, 2, bound)
+	encoding := Encoding{PrivacyUnit: differential.Patient, ClipScale: clipScale << differential.ScaleBits}
+	encode := func(values ...int64) []int32 {
+		update := make([]int32, manifest.GetUpdateLength(nil))
+		requireValue(manifest.EncodeNoisyUpdate(update, nil, buildSums(values), encoding,
+			Weight{1, 4, differential.MinVariance}, 1, rand.NewChaCha8([32]byte{})))
+		return update
+	}
+	for _, values := range [][]int64{{45, 0}, {50, 0}, {-25, 25}, {0, 500}, {math.MinInt64, math.MaxInt64}} {
+		first := encode(values...)
+		second := encode(values[0]+bound, values[1])
+		distance := math.Hypot(float64(first[0]-second[0]), float64(first[1]-second[1]))
+		if norm := math.Hypot(float64(second[0]), float64(second[1])); distance > clipScale+2 || norm > 10.1*clipScale {
+			t.Errorf("%v: one row moves the update by %g to the norm %g, expected at most %d and 10 times that",
+				values, distance, norm, clipScale)
+		}
 	}
 }
 

@@ -1,30 +1,57 @@
-"""The sums of a query over one workstation's rows. Go's `query.Table` specifies them, and names no statistic."""
+"""The sums of a query over one workstation's rows. Go's `query.Table` specifies them, and names no statistic.
 
+With noise, each row's part of the sums depends on that row alone, and no row raises an exception. A workstation that
+failed on a row would reveal it by its absence.
+"""
+
+import logging
 import math
 import re
 import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 
+from fedledger._cells import MISSING_TEXTS, Cells, convert_to_floats, find_missing_texts, list_cells, parse_numbers
 from fedledger._format import Array
 
+LOGGER = logging.getLogger("fedledger.statistics")
+DELIMITER_ATTRIBUTE = "fedledger.delimiter"
+"""The key of `DataFrame.attrs` that has the delimiter of a CSV file's header."""
+
 _LAYOUT_VERSION = 1
-_MISSING_TEXTS = ("", "na", "n/a", "#n/a", "<na>", "nan", "null")
-_NUMBER_PATTERN = r"[+-]?(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:e[+-]?[0-9]+)?"
+# The sum of this many terms fits int64.
+_MAX_CHUNK_LENGTH = 1 << 24
+_MAX_SUM = np.iinfo(np.int64).max
+_MAX_EXACT_INTEGER = 1 << 53
 
 
 class DataError(ValueError):
     """The rows do not fit the query. The message may quote a value, so the agent keeps it on the workstation."""
 
 
+def report_problem(problem: str, fallback: str, *, has_noise: bool) -> None:
+    """Raise DataError in an exact query. With noise, log `problem` and `fallback`, which says how it is handled."""
+    if not has_noise:
+        raise DataError(problem)
+    LOGGER.warning("%s; because the query has noise, %s", problem, fallback)
+
+
+class _Problem(NamedTuple):
+    is_invalid: Array
+    """For each row, whether it has the problem."""
+    expected: str
+    fallback: str = "such values count as missing"
+
+
 class _Column(NamedTuple):
     indexes: Array
     """The category or bin of each row, or `length - 1` for a missing value."""
     length: int
+    problems: list[_Problem]
     steps: Array | None = None
     """The rounded distance of each number from the column's center."""
 
@@ -37,16 +64,44 @@ def list_used_columns(query: Mapping[str, Any]) -> dict[int, Mapping[str, Any]]:
     return {index: query["columns"][index] for index in sorted(indexes)}
 
 
-def compute_sums(query: Mapping[str, Any], frame: pd.DataFrame, *, decimal_mark: str = ".") -> list[Array]:
+def compute_sums(query: Mapping[str, Any], frame: pd.DataFrame, *, decimal_mark: str | None = None) -> list[Array]:
     """Return the int64 tensors of `query` over the rows of `frame`, in the order of the manifest."""
+    has_noise = query.get("differential", False)
+    if decimal_mark not in (None, ".", ","):
+        raise ValueError(f"decimal_mark is {decimal_mark!r}, expected '.', ',' or None")
     if len(frame) > query["max_rows"]:
-        raise DataError(f"the table has {len(frame)} rows, expected at most the query's max_rows={query['max_rows']}")
+        # Dropping the last rows would let one row replace another. The agent's projection adds no sensitivity.
+        problem = f"the table has {len(frame)} rows, expected at most the query's max_rows={query['max_rows']}"
+        report_problem(problem, "the agent scales the sums down if they exceed that limit", has_noise=has_noise)
+    delimiter = frame.attrs.get(DELIMITER_ATTRIBUTE)
     columns = {}
     for index, spec in list_used_columns(query).items():
         series = frame.iloc[:, find_column(frame.columns, spec["source"])]
-        is_categorical = "categories" in spec
-        columns[index] = _read_categories(spec, series) if is_categorical else _read_numbers(spec, series, decimal_mark)
+        if has_noise and decimal_mark is None:
+            _check_delimiter(spec, delimiter)
+        columns[index] = _read_column(spec, series, decimal_mark, has_noise, delimiter)
+        for problem_rows in columns[index].problems:
+            _report_rows(series, problem_rows, has_noise)
     return [tensor for table in query["tables"] for tensor in _sum_table(table, columns, len(frame))]
+
+
+def find_valid_rows(query: Mapping[str, Any], frame: pd.DataFrame, decimal_mark: str | None) -> Array:
+    """Return whether each row has valid values in all columns of `query`, with any mark if `decimal_mark` is None."""
+    is_valid = np.ones(len(frame), bool)
+    for spec in list_used_columns(query).values():
+        series = frame.iloc[:, find_column(frame.columns, spec["source"])]
+        for problem in _read_column(spec, series, decimal_mark, has_noise=True, delimiter=None).problems:
+            is_valid &= ~problem.is_invalid
+    return is_valid
+
+
+def _check_delimiter(spec: Mapping[str, Any], delimiter: str | None) -> None:
+    """Refuse a header under which numbers are likely to be ambiguous, whether or not a row has such a number."""
+    if delimiter == ";" and max(map(abs, _get_bounds(spec))) >= 1000:
+        raise DataError(
+            f"the header has semicolons, so 1.234 in column {spec['source']!r} could have a decimal mark or a "
+            "separator of thousands; a query with noise needs --decimal-mark for that"
+        )
 
 
 def _sum_table(table: Mapping[str, Any], columns: Mapping[int, _Column], row_count: int) -> list[Array]:
@@ -64,9 +119,15 @@ def _sum_table(table: Mapping[str, Any], columns: Mapping[int, _Column], row_cou
 
 
 def _sum_cells(cells: Array, values: Array | int, shape: list[int]) -> Array:
-    sums = np.zeros(math.prod(shape), np.int64)
-    np.add.at(sums, cells, values)  # The weights of np.bincount are float64, which would round.
-    return sums.reshape(shape)
+    values = np.broadcast_to(values, cells.shape)
+    totals = np.zeros(math.prod(shape), object)
+    for start in range(0, len(cells), _MAX_CHUNK_LENGTH):
+        chunk = slice(start, start + _MAX_CHUNK_LENGTH)
+        sums = np.zeros(len(totals), np.int64)
+        np.add.at(sums, cells[chunk], values[chunk])  # The weights of np.bincount are float64, which would round.
+        totals += sums.astype(object)
+    # Only a query with noise can have enough rows to saturate a sum. One that wrapped would reveal its last row.
+    return totals.clip(-_MAX_SUM, _MAX_SUM).astype(np.int64).reshape(shape)
 
 
 def normalize_text(value: object) -> str:
@@ -86,65 +147,102 @@ def find_column(names: Iterable[object], source: str) -> int:
     return positions[0]
 
 
-def _refuse_rows(series: "pd.Series[Any]", is_invalid: Array, expected: str) -> NoReturn:
-    position = int(is_invalid.argmax())
-    raise DataError(
-        f"column {series.name!r}, row {series.index[position]}: the value is {str(series.iloc[position])[:40]!r}, "
-        f"expected {expected} (invalid rows: {is_invalid.sum()})"
-    )
+def _report_rows(series: "pd.Series[Any]", problem: _Problem, has_noise: bool) -> None:
+    if problem.is_invalid.any():
+        position = int(problem.is_invalid.argmax())
+        cells = list_cells(series.iloc[position : position + 1])
+        text = (
+            f"column {series.name!r}, row {series.index[position]}: the value is {cells.texts[cells.codes[0]][:40]!r}, "
+            f"expected {problem.expected} (invalid rows: {problem.is_invalid.sum()})"
+        )
+        report_problem(text, problem.fallback, has_noise=has_noise)
 
 
-def _read_categories(spec: Mapping[str, Any], series: "pd.Series[Any]") -> _Column:
+def _read_column(
+    spec: Mapping[str, Any], series: "pd.Series[Any]", decimal_mark: str | None, has_noise: bool, delimiter: str | None
+) -> _Column:
+    if "categories" in spec:
+        return _read_categories(spec, list_cells(series), decimal_mark)
+    if series.dtype.kind in "biuf":
+        return _read_numbers(spec, convert_to_floats(series), [])
+    return _read_numbers(spec, *_parse_cells(spec, list_cells(series), decimal_mark, has_noise, delimiter))
+
+
+def _read_categories(spec: Mapping[str, Any], cells: Cells, decimal_mark: str | None) -> _Column:
     categories = spec["categories"]
     missing_index = len(categories)
     keys = [normalize_text(category) for category in categories]
-    key_counts = Counter([*keys, *_MISSING_TEXTS])
+    key_counts = Counter([*keys, *MISSING_TEXTS])
     exact_indexes = {category: index for index, category in enumerate(categories)}
-    indexes_by_key = dict.fromkeys(_MISSING_TEXTS, missing_index)
+    indexes_by_key = dict.fromkeys(MISSING_TEXTS, missing_index)
     # A text must match exactly if it could be two categories, or a category and a missing value, like "Na".
     indexes_by_key |= {key: index if key_counts[key] == 1 else -1 for index, key in enumerate(keys)}
-    if set(keys) == {"0", "1"}:
-        indexes_by_key |= {"false": indexes_by_key["0"], "true": indexes_by_key["1"]}
-    codes, values = pd.factorize(series)
-    found = [exact_indexes.get(str(value).strip(), indexes_by_key.get(normalize_text(value), -1)) for value in values]
-    indexes = np.array([*found, missing_index])[codes]  # The code of a missing value is -1.
-    if (indexes < 0).any():
-        _refuse_rows(series, indexes < 0, f"one of {categories} or an empty cell")
-    return _Column(indexes, missing_index + 1)
+    found = [
+        exact_indexes.get(text.strip(), indexes_by_key.get(normalize_text(text), numeric_index))
+        for text, numeric_index in zip(cells.texts, _match_numbers(categories, cells, decimal_mark), strict=True)
+    ]
+    indexes = np.array(found, np.int64)[cells.codes]
+    problem = _Problem(indexes < 0, f"one of {categories} or an empty cell")
+    return _Column(np.where(problem.is_invalid, missing_index, indexes), missing_index + 1, [problem])
 
 
-def _read_numbers(spec: Mapping[str, Any], series: "pd.Series[Any]", decimal_mark: str) -> _Column:
-    numbers = _parse_numbers(series, decimal_mark)
+def _match_numbers(categories: list[str], cells: Cells, decimal_mark: str | None) -> list[int]:
+    """Return for each text, such as 1,00 or TRUE, the index of the only category with its numeric value, or -1."""
+    indexes_by_number: dict[float, list[int]] = {}
+    for index, number in enumerate(parse_numbers(list_cells(pd.Series(categories, dtype=object)), ".")):
+        if abs(number) < _MAX_EXACT_INTEGER:
+            indexes_by_number.setdefault(number, []).append(index)
+    readings = zip(*(parse_numbers(cells, mark).tolist() for mark in decimal_mark or ".,"), strict=True)
+    matches = ({index for number in numbers for index in indexes_by_number.get(number, ())} for numbers in readings)
+    return [indexes.pop() if len(indexes) == 1 else -1 for indexes in matches]
+
+
+def _read_numbers(spec: Mapping[str, Any], numbers: Array, problems: list[_Problem]) -> _Column:
+    """Round `numbers` to the column's decimals. The bounds and the bins apply to the rounded values."""
     lowest, highest, center = (spec.get(key, 0) for key in ("min", "max", "center"))
+    scale = 10 ** spec.get("decimals", 0)
+    problems.append(_Problem(np.isinf(numbers), "a finite number"))
+    is_missing = ~np.isfinite(numbers)
+    with np.errstate(over="ignore"):
+        steps = np.where(is_missing, center, np.rint(numbers * scale))
+    is_outside = ~is_missing & ((steps < lowest) | (steps > highest))
+    problems.append(_Problem(is_outside, f"{lowest / scale:.12g} to {highest / scale:.12g}", "such values are clamped"))
+    steps = steps.clip(lowest, highest).astype(np.int64)
     width = spec.get("bin_width")
     # Bins of one step give the maximum its own.
-    starts = range(lowest, highest + (width == 1), width) if width else [lowest, *spec.get("edges", ())]
+    starts = np.arange(lowest, highest + (width == 1), width) if width else [lowest, *spec.get("edges", ())]
+    indexes = np.where(is_missing, len(starts), np.searchsorted(starts[1:], steps, side="right"))
+    return _Column(indexes, len(starts) + 1, problems, np.where(is_missing, 0, steps - center))
+
+
+def _get_bounds(spec: Mapping[str, Any]) -> tuple[float, float]:
     scale = 10 ** spec.get("decimals", 0)
-    # The edges take the type of the numbers, because the float32 nearest to 0.7 is below the float64 nearest to it.
-    edges = (np.array([*starts, highest]) / scale).astype(numbers.dtype)
-    is_invalid = (numbers < edges[0]) | (numbers > edges[-1])
-    if is_invalid.any():
-        _refuse_rows(series, is_invalid, f"{lowest / scale:.12g} to {highest / scale:.12g}")
-    is_missing = np.isnan(numbers)
-    indexes = np.where(is_missing, len(starts), np.searchsorted(edges[1:-1], numbers, side="right"))
-    # Only the rounding error of a float32 can pass a bound here.
-    steps = np.rint(numbers.astype(np.float64) * scale).clip(lowest, highest)
-    return _Column(indexes, len(starts) + 1, np.where(is_missing, 0, steps - center).astype(np.int64))
+    return spec.get("min", 0) / scale, spec.get("max", 0) / scale
 
 
-def _parse_numbers(series: "pd.Series[Any]", decimal_mark: str) -> Array:
-    """Return floats, with NaN for a missing value."""
-    dtype = series.dtype.categories.dtype if isinstance(series.dtype, pd.CategoricalDtype) else series.dtype
-    if series.dtype.kind in "biu" or dtype.kind == "f":
-        is_float32 = getattr(dtype, "numpy_dtype", dtype) == np.float32
-        return np.asarray(series.to_numpy(np.float32 if is_float32 else np.float64, na_value=np.nan))
-    codes, values = pd.factorize(series)
-    # The code of a missing value is -1, which selects the appended text.
-    texts = pd.concat([pd.Series(values).astype("string[pyarrow]"), pd.Series([""], dtype="string[pyarrow]")])
-    texts = texts.str.strip().str.lower().replace({"false": "0", "true": "1"})
-    texts = texts.mask(texts.isin(_MISSING_TEXTS).to_numpy())
-    is_valid = texts.str.fullmatch(_NUMBER_PATTERN.replace(r"\.", f"[{decimal_mark}]"), na=True).to_numpy(bool)
-    if not is_valid.all():
-        _refuse_rows(series, ~is_valid[codes], f"a number like 1234{decimal_mark}5; --decimal-mark selects the mark")
-    numbers = texts.str.replace(decimal_mark, ".", regex=False).astype("float64[pyarrow]")
-    return np.asarray(numbers.to_numpy(np.float64, na_value=np.nan)[codes])
+def _parse_cells(
+    spec: Mapping[str, Any], cells: Cells, decimal_mark: str | None, has_noise: bool, delimiter: str | None
+) -> tuple[Array, list[_Problem]]:
+    """Return each row's number, with NaN for a missing or invalid one."""
+    numbers = parse_numbers(cells, decimal_mark or ".")
+    is_ambiguous = np.zeros(len(numbers), bool)
+    if decimal_mark is None:
+        comma_numbers = parse_numbers(cells, ",")
+        # Only the forms 1.234 and 1,234 have two values. They are ambiguous if the larger one is within the bounds.
+        has_point, has_comma = abs(numbers) < abs(comma_numbers), abs(numbers) > abs(comma_numbers)
+        larger = np.where(has_comma, numbers, comma_numbers)
+        lowest, highest = _get_bounds(spec)
+        is_ambiguous = (has_point | has_comma) & (lowest <= larger) & (larger <= highest)
+        if has_noise:
+            # Each cell may have either mark. A file with commas, and a frame, have no points between thousands.
+            numbers = np.where(np.isnan(numbers) | has_comma, comma_numbers, numbers)
+            is_ambiguous &= has_comma | (delimiter not in (",", None))
+        else:
+            numbers[np.array(["," in text for text in cells.texts], bool)] = np.nan
+            # A value such as 0.5 shows that the point is the decimal mark of the whole column.
+            is_ambiguous &= not (np.isnan(comma_numbers) & ~np.isnan(numbers))[cells.codes].any()
+    is_invalid = np.isnan(numbers) & ~find_missing_texts(cells)
+    return np.where(is_ambiguous, np.nan, numbers)[cells.codes], [
+        _Problem(is_invalid[cells.codes], f"a number like 1234{decimal_mark or '.'}5; --decimal-mark selects the mark"),
+        _Problem(is_ambiguous[cells.codes], "--decimal-mark, because the mark could also separate thousands"),
+    ]

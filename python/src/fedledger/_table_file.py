@@ -1,93 +1,155 @@
 """Reads a workstation's table from a CSV or Parquet file."""
 
-import csv
-import functools
-from collections.abc import Collection
+import array
+import itertools
+import re
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
-import pyarrow.compute
-import pyarrow.csv
 import pyarrow.parquet
 
-from fedledger._sums import DataError, find_column, normalize_text
+from fedledger._cells import find_missing_texts, list_cells
+from fedledger._csv_rows import Row, RowReader
+from fedledger._format import Array
+from fedledger._sums import DELIMITER_ATTRIBUTE, DataError, find_column, report_problem
 
-_DELIMITERS = ",;\t|"
-_MAX_HEADER_LENGTH = 1 << 20
+_CHUNK_CELL_COUNT = 1 << 16
+_SPREADSHEET_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+_TOTAL_PATTERN = re.compile(r"\s*((grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?)\s*:?\s*", re.IGNORECASE)
 
 
-def read_table(path: Path, sources: Collection[str], encoding: str = "utf-8") -> pd.DataFrame:
-    """Return the columns `sources`. The index is the row's number in a spreadsheet, without blank lines."""
+def read_table(
+    path: Path,
+    sources: Collection[str],
+    encoding: str = "utf-8",
+    *,
+    quoting: str | None = None,
+    id_column: str | None = None,
+    has_noise: bool = False,
+    find_valid_rows: Callable[[pd.DataFrame], Array] = lambda frame: np.ones(len(frame), bool),
+) -> pd.DataFrame:
+    """Return a frame with the columns `sources`. The index is the row's number in a spreadsheet.
+
+    With `has_noise`, only the header can raise DataError. `find_valid_rows` tells a note's lines from patients' rows.
+    """
     with path.open("rb") as file:
-        is_parquet = file.read(4) == b"PAR1"
-    try:
-        return _read_parquet(path, sources) if is_parquet else _read_csv(path, sources, encoding)
-    except UnicodeError as error:
-        raise DataError(f"the file is not {encoding} text; give its --encoding, or save it as UTF-8 CSV") from error
-    except (pa.ArrowInvalid, csv.Error) as error:
-        raise DataError(str(error)) from error
+        signature = file.read(4)
+    if signature in _SPREADSHEET_SIGNATURES:
+        raise DataError("the file is a spreadsheet or a ZIP archive, expected CSV or Parquet; save it as UTF-8 CSV")
+    names = [*sources] if id_column is None else [*sources, id_column]
+    if signature == b"PAR1":
+        frame = _read_parquet(path, names)
+    else:
+        reader = RowReader(_read_lines(path, encoding, has_noise), names, quoting, has_noise)
+        positions = {find_column(reader.names, name) for name in names}
+        frame = _create_frame(reader.read_rows(), reader.names, sorted(positions | {0}))
+        _check_joined_lines(
+            _create_frame(reader.joined_lines, reader.names, sorted(positions)), find_valid_rows, reader
+        )
+        if id_column is None and 0 not in positions:
+            frame = _remove_totals(frame, 0, has_noise)
+        frame.attrs[DELIMITER_ATTRIBUTE] = reader.delimiter
+    if id_column is None:
+        return frame
+    id_position = find_column(frame.columns, id_column)
+    return _remove_repeats(_remove_totals(frame, id_position, has_noise), id_position, has_noise)
 
 
 def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
-    with pyarrow.parquet.ParquetFile(path) as file:
-        names = file.schema_arrow.names
-        table = file.read(sorted({names[find_column(names, source)] for source in sources}))
+    try:
+        with pyarrow.parquet.ParquetFile(path) as file:
+            names = file.schema_arrow.names
+            table = file.read(sorted({names[find_column(names, source)] for source in sources}))
+    except pa.ArrowInvalid as error:
+        raise DataError(str(error)) from error
     frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype, ignore_metadata=True)
     return frame.set_axis(range(1, len(frame) + 1))
 
 
-def _read_csv(path: Path, sources: Collection[str], encoding: str) -> pd.DataFrame:
-    with path.open(encoding=encoding, newline="") as file:
-        header = file.readline(_MAX_HEADER_LENGTH).removeprefix("\ufeff")
-        # This decodes all lines. Arrow would report an invalid byte as a conversion error of some column.
-        line_count = sum(1 for _ in file)
+def _read_lines(path: Path, encoding: str, has_noise: bool) -> tuple[str, ...]:
+    problem = f"the file is not {encoding} text; give its --encoding, or save it as UTF-8 CSV"
+    try:
+        with path.open(encoding=encoding, errors="replace", newline="") as file:
+            lines = file.readlines()
+    except UnicodeError as error:  # UTF-16 without a byte order mark.
+        raise DataError(problem) from error
+    header = lines[0].removeprefix("\ufeff") if lines else ""
     if not header.strip():
         raise DataError("the first line is empty, expected the names of the columns")
-    keys = {normalize_text(source) for source in sources}
-    names_by_delimiter = {delimiter: next(csv.reader([header], delimiter=delimiter)) for delimiter in _DELIMITERS}
-    delimiter, names = max(
-        names_by_delimiter.items(), key=lambda item: (len(keys & set(map(normalize_text, item[1]))), len(item[1]))
-    )
-    positions = sorted({find_column(names, source) for source in sources})
-    # The reader of pandas would fill up a short row with missing values. Arrow's refuses it.
-    labels = [str(position) for position in range(len(names))]
-    table = pyarrow.csv.read_csv(
-        path,
-        pyarrow.csv.ReadOptions(column_names=labels, encoding=encoding, use_threads=False),  # Errors name the row.
-        pyarrow.csv.ParseOptions(
-            delimiter=delimiter,
-            newlines_in_values=True,
-            ignore_empty_lines=len(names) > 1,
-            invalid_row_handler=lambda row: "error" if row.text.strip() else "skip",
-        ),
-        pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(labels, pa.string())),
-    ).slice(1)
-    if line_count > len(table):
-        _check_quotes(path, encoding, delimiter)
-    _check_empty_rows(table)
-    frame: pd.DataFrame = table.select(positions).to_pandas(types_mapper=pd.ArrowDtype)
-    frame = frame.set_axis([names[position] for position in positions], axis="columns")
-    return frame.set_axis(range(2, len(table) + 2))
+    if any("\ufffd" in line for line in lines) and not _is_decodable(path, encoding):
+        report_problem(problem, "invalid bytes are replaced", has_noise=has_noise)
+    if "\0" in header:
+        raise DataError(problem)
+    lines[0] = header
+    return tuple(lines)  # The garbage collector would traverse a list many times.
 
 
-def _check_quotes(path: Path, encoding: str, delimiter: str) -> None:
-    """Refuse an unclosed quote, after which Arrow reads the following rows as part of the cell."""
-    row_count = 0
-    with path.open(encoding=encoding, newline="") as file:
-        try:
-            for _ in csv.reader(file, delimiter=delimiter, strict=True):
-                row_count += 1
-        except csv.Error as error:
-            raise DataError(f"row {row_count + 1}: a cell starts with a quote, but does not end with one") from error
+def _is_decodable(path: Path, encoding: str) -> bool:
+    try:
+        path.read_text(encoding)
+    except UnicodeError:
+        return False
+    return True
 
 
-def _check_empty_rows(table: pa.Table) -> None:
-    """Refuse a row of empty cells. A spreadsheet writes one for an unused row, and for a patient without any value."""
-    has_text = [pyarrow.compute.not_equal(pyarrow.compute.utf8_trim_whitespace(column), "") for column in table.columns]
-    is_empty = ~functools.reduce(pyarrow.compute.or_, has_text).to_numpy()
-    if is_empty.any():
-        raise DataError(
-            f"row {is_empty.argmax() + 2} is empty; delete it, or write NA in it if it is a patient "
-            f"(empty rows: {is_empty.sum()})"
+def _create_frame(rows: Iterable[Row], names: Sequence[str], positions: Sequence[int]) -> pd.DataFrame:
+    """Return the cells at `positions`. Arrow stores them in a fraction of the memory of Python's strings."""
+    rows = iter(rows)
+    numbers = array.array("q")
+    columns: list[list[pa.Array]] = [[] for _ in positions]
+    while True:
+        cells: list[str] = []
+        for number, row_cells in itertools.islice(rows, 1 + _CHUNK_CELL_COUNT // len(names)):
+            numbers.append(number)
+            cells += row_cells
+        if not cells:
+            break
+        for position, column in zip(positions, columns, strict=True):
+            column.append(pa.array(cells[position :: len(names)], pa.large_string()))
+    arrays = [pd.arrays.ArrowExtensionArray(pa.chunked_array(column, pa.large_string())) for column in columns]
+    frame = pd.DataFrame(dict(enumerate(arrays)), index=np.asarray(numbers))
+    return frame.set_axis([names[position] for position in positions], axis="columns")
+
+
+def _check_joined_lines(
+    lines: pd.DataFrame, find_valid_rows: Callable[[pd.DataFrame], Array], reader: RowReader
+) -> None:
+    """Report a row of which two lines would be patients by themselves."""
+    numbers = lines.index[find_valid_rows(lines)]
+    if numbers.has_duplicates:
+        problem = (
+            f"row {numbers[numbers.duplicated()][0]}: quotes enclose lines that are valid rows by themselves; give "
+            "--quoting none if each line is a patient, or --quoting csv if they are one cell"
         )
+        report_problem(problem, "they are one cell", has_noise=reader.has_noise)
+
+
+def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool) -> pd.DataFrame:
+    """Remove the rows that the column at `position` labels as totals. Each patient would change such a row too."""
+    cells = list_cells(frame.iloc[:, position])
+    is_total = np.array([bool(_TOTAL_PATTERN.fullmatch(text)) for text in cells.texts], bool)[cells.codes]
+    advice = "delete it, or give --id-column if another column identifies the patients"
+    return _remove_rows(
+        frame, is_total, f"is labelled as a total in column {frame.columns[position]!r}; {advice}", has_noise
+    )
+
+
+def _remove_repeats(frame: pd.DataFrame, id_position: int, has_noise: bool) -> pd.DataFrame:
+    """Keep the first row of each patient."""
+    cells = list_cells(frame.iloc[:, id_position])
+    indexes: dict[str, int] = {}
+    patients = np.array([indexes.setdefault(text.strip(), len(indexes)) for text in cells.texts], int)[cells.codes]
+    is_invalid = find_missing_texts(cells)[cells.codes] | pd.Index(patients).duplicated()
+    problem = f"has no {frame.columns[id_position]!r} or that of an earlier row, expected one row for each patient"
+    return _remove_rows(frame, is_invalid, problem, has_noise)
+
+
+def _remove_rows(frame: pd.DataFrame, is_invalid: Array, problem: str, has_noise: bool) -> pd.DataFrame:
+    if not is_invalid.any():
+        return frame
+    problem = f"row {frame.index[is_invalid.argmax()]} {problem} (such rows: {is_invalid.sum()})"
+    report_problem(problem, "such rows are ignored", has_noise=has_noise)
+    return frame[~is_invalid]

@@ -6,6 +6,9 @@ Only sums leave this process, and the agent masks them.
 """
 
 import argparse
+import base64
+import json
+import logging.handlers
 import os
 import sys
 from collections.abc import Callable, Mapping
@@ -21,7 +24,7 @@ except ModuleNotFoundError as error:
 
 from fedledger._format import StoredTensor, encode_file
 from fedledger._runner import run_trainer
-from fedledger._sums import DataError, compute_sums, list_used_columns
+from fedledger._sums import LOGGER, DataError, compute_sums, find_valid_rows, list_used_columns
 from fedledger._task import Outcome, Task
 
 __all__ = ["DataError", "answer_query", "evaluate_model", "send_rows"]
@@ -37,8 +40,11 @@ def evaluate_model(predict: Callable[[Task], pd.DataFrame], directory: str | os.
     run_trainer(lambda task: send_rows(task, predict(task.get_evaluated_model())), directory, restart_timeout=None)
 
 
-def send_rows(task: Task, frame: pd.DataFrame, *, decimal_mark: str = ".") -> Outcome:
-    """Hand the sums over `frame` to the agent. A value outside the query's bounds or categories raises DataError."""
+def send_rows(task: Task, frame: pd.DataFrame, *, decimal_mark: str | None = None) -> Outcome:
+    """Hand the sums over `frame` to the agent. `decimal_mark` is that of the numbers in text columns.
+
+    In an exact query, an invalid value raises DataError. With noise, it is logged, and clamped or counted as missing.
+    """
     query = _get_query(task)
     metadata = task._create_metadata("sample_count", 1)  # The count is public, unlike the number of rows.
     sums = compute_sums(query, frame, decimal_mark=decimal_mark)
@@ -54,21 +60,71 @@ def _get_query(task: Task) -> Mapping[str, Any]:
     return task.query
 
 
-def main() -> None:
-    """Run the command fedledger-statistics."""
+def _read_rows(query: Mapping[str, Any], options: argparse.Namespace) -> pd.DataFrame:
+    return read_table(
+        options.path,
+        [column["source"] for column in list_used_columns(query).values()],
+        options.encoding,
+        quoting=options.quoting,
+        id_column=options.id_column,
+        has_noise=query.get("differential", False),
+        find_valid_rows=lambda frame: find_valid_rows(query, frame, options.decimal_mark),
+    )
+
+
+def _check_table(options: argparse.Namespace) -> None:
+    """Read the table as a task would, and exit with 1 after any error or warning."""
+    try:
+        query = json.loads(base64.b64decode(json.load(options.check)["terms"]["query"]["definition"]))
+    except (ValueError, LookupError, TypeError):
+        sys.exit(f"--check: {options.check.name} has no query, expected the output of `fedledger study show --json`")
+    handler = logging.handlers.BufferingHandler(capacity=sys.maxsize)
+    LOGGER.addHandler(handler)
+    frame = _read_rows(query, options)
+    compute_sums(query, frame, decimal_mark=options.decimal_mark)
+    if handler.buffer:
+        sys.exit("\n".join(f"{options.path}: {record.getMessage()}" for record in handler.buffer))
+    print(f"{options.path}: all {len(frame)} rows fit the query")
+
+
+def _parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description="Answer a fedledger query from a table with one row for each patient.")
     parser.add_argument("path", type=Path, help="a Parquet file, or a CSV file whose first line names the columns")
     parser.add_argument("--encoding", default="utf-8", help="of a CSV file, such as cp1252 or utf-16 (default: utf-8)")
-    parser.add_argument("--decimal-mark", default=".", choices=(".", ","), metavar="MARK", help=". (default) or ,")
+    parser.add_argument(
+        "--decimal-mark",
+        choices=(".", ","),
+        metavar="MARK",
+        help=". or , and the other may then separate thousands (default: ., and a number must be unambiguous)",
+    )
+    parser.add_argument(
+        "--quoting",
+        choices=("csv", "none"),
+        help="csv if quotes enclose cells, also over several lines; none if they are plain text and each line is a row",
+    )
+    parser.add_argument("--id-column", metavar="NAME", help="the column that identifies a patient, to detect repeats")
+    parser.add_argument(
+        "--check",
+        type=argparse.FileType("rb"),
+        metavar="FILE",
+        help="only check the table against the output of `fedledger study show QUERY --json` in FILE, or - for a pipe",
+    )
     parser.add_argument("--directory", help="of a running agent, unless the agent has started this command")
-    options = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> None:
+    """Run the command fedledger-statistics."""
+    options = _parse_options()
 
     def answer_task(task: Task) -> None:
-        sources = [column["source"] for column in list_used_columns(_get_query(task)).values()]
-        send_rows(task, read_table(options.path, sources, options.encoding), decimal_mark=options.decimal_mark)
+        send_rows(task, _read_rows(_get_query(task), options), decimal_mark=options.decimal_mark)
 
     try:
-        run_trainer(answer_task, options.directory, restart_timeout=None)
+        if options.check:
+            _check_table(options)
+        else:
+            run_trainer(answer_task, options.directory, restart_timeout=None)
     except (DataError, OSError, LookupError) as error:
         sys.exit(f"{options.path}: {error}")
 

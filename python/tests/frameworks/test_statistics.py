@@ -79,7 +79,7 @@ def test_csv_files_give_the_sums_of_go(text: str, encoding: str, decimal_mark: s
     ("source", "value", "expected"),
     [
         ("age", "101", r"column 'age', row 7: the value is '101', expected 18 to 100 \(invalid rows: 1\)"),
-        ("weight", "29.99", "row 7: the value is '29.99', expected 30 to 200"),
+        ("weight", "29.94", "row 7: the value is '29.94', expected 30 to 200"),
         ("weight", "70,5", "row 7: the value is '70,5', expected a number like 1234.5"),
         ("weight", "inf", "expected a number"),
         ("sex", "None", r"column 'sex', row 7: the value is 'None', expected one of \['F', 'M'\]"),

@@ -1,0 +1,271 @@
+"""Runs fedledger-statistics and send_rows on malformed, ambiguous and neighboring tables."""
+
+import base64
+import csv
+import io
+import json
+import random
+import sys
+from collections.abc import Callable, Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+import fedledger
+from fedledger import _sums, statistics
+from file_task import create_task
+
+WEIGHT = {"source": "weight", "decimals": 1, "min": 0, "max": 3000, "center": 1500, "edges": [57, 750]}
+BIRTH_WEIGHT = {"source": "weight", "min": 0, "max": 7000, "center": 3500, "edges": [1000, 2500]}
+DIED = {"source": "died", "categories": ["0", "1"]}
+TABLES = [{"axes": [0]}, {"axes": [1]}, {"values": [0], "terms": [[0], [0, 0]]}]
+NAMES = ["bins", "died", "counts", "sum", "squares"]
+BOUNDS = [1, 1, 1, 1500, 1500**2]
+INVALID_TEXTS = [
+    *("300.1", "-1", "1e999", "-1e308", "inf", "9" * 5000, "abc", "", " ", "NA", "1,0", "70,5", "1.234", "TRUE", "2"),
+    *('"', '"a', 'a"', '"a" b', "\0", "1\0x", "\ufffd", "\u0661", "Total", "x" * 200_000),
+]
+
+
+def create_query(has_noise: bool = False, weight: dict[str, Any] = WEIGHT, max_rows: int = 1000) -> dict[str, Any]:
+    return {"version": 1, "differential": has_noise, "max_rows": max_rows, "columns": [weight, DIED], "tables": TABLES}
+
+
+@pytest.fixture(autouse=True)
+def save_input(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    monkeypatch.chdir(tmp_path)
+    fedledger.save_model({name: np.zeros(1) for name in NAMES}, "input")
+
+
+def load_sums() -> list[Any]:
+    arrays = fedledger.load_arrays("output")
+    return [arrays[name].tolist() for name in NAMES]
+
+
+def run_command(content: str | bytes, query: dict[str, Any], *flags: str) -> list[Any]:
+    """Return the sums of the command, as the agent would start it."""
+    Path("rows").write_bytes(content if isinstance(content, bytes) else content.encode(errors="surrogateescape"))
+    fields = {"ROUND": 1, "DEADLINE": 0, "SEED": 0, "INPUT": "input", "OUTPUT": "output", "QUERY": json.dumps(query)}
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in fields.items():
+            patch.setenv(f"FEDLEDGER_{name}", str(value))
+        patch.setattr(sys, "argv", ["fedledger-statistics", "rows", *flags])
+        statistics.main()
+    return load_sums()
+
+
+def send_frame(frame: pd.DataFrame, query: dict[str, Any]) -> list[Any]:
+    statistics.send_rows(create_task(Path("input"), Path("output"), query=query), frame)
+    return load_sums()
+
+
+def check_neighbors(first: list[Any], second: list[Any]) -> None:
+    for first_sums, second_sums, bound in zip(first, second, BOUNDS, strict=True):
+        assert abs(np.subtract(first_sums, second_sums)).sum() <= bound
+
+
+def join_cells(rows: Sequence[Sequence[str]], delimiter: str) -> str:
+    return "".join(delimiter.join(row) + "\n" for row in rows)
+
+
+def quote_cells(rows: Sequence[Sequence[str]], delimiter: str) -> str:
+    output = io.StringIO()
+    csv.writer(output, delimiter=delimiter).writerows(rows)
+    return output.getvalue()
+
+
+def encode_parquet(**columns: Any) -> bytes:
+    output = io.BytesIO()
+    pyarrow.parquet.write_table(pa.table(columns), output)
+    return output.getvalue()
+
+
+@pytest.mark.parametrize(
+    ("format_rows", "delimiter", "texts", "flags"),
+    [
+        (quote_cells, ",", ["a\nb", "x\n1,70,1,x\n2,70,1,x\n3,70,1,x", "\r", "\udcff"], []),
+        (quote_cells, ";", ["x\n1;70;1;x\n2;70;1;x\n3;70;1;x"], ["--decimal-mark=,"]),
+        (quote_cells, "\t", ["a\nb\nc"], []),
+        (quote_cells, "\t", ["x\n1\t70\t1\tx\n2\t70\t1\tx\n3\t70\t1\tx"], ["--quoting=csv"]),
+        (join_cells, "\t", ["\udcff"], []),
+        (join_cells, ",", ["a,b", "a\nb"], ["--quoting=none"]),
+    ],
+)
+def test_no_line_fails_a_noisy_query_or_moves_it_by_more_than_one_row(
+    format_rows: Callable[..., str], delimiter: str, texts: list[str], flags: list[str]
+) -> None:
+    generator = random.Random(1)
+    query = create_query(has_noise=True, max_rows=12)
+    pool = [*INVALID_TEXTS, *texts]
+
+    def draw_row(text: str) -> list[str]:
+        row = [str(generator.randrange(99)), str(generator.randrange(300)), generator.choice("01"), "note"]
+        row[generator.randrange(4)] = text
+        return row
+
+    for text in [*pool, *texts * 4]:
+        rows = [["id", "weight", "died", "note"], *(draw_row(generator.choice(pool)) for _ in range(12))]
+        first = run_command(format_rows(rows, delimiter), query, *flags)
+        assert sum(first[0]) > 6
+        rows.insert(generator.randrange(1, 14), draw_row(text))
+        check_neighbors(first, run_command(format_rows(rows, delimiter), query, *flags))
+
+
+@pytest.mark.parametrize("line", ['1,70,1,"open', '"', '"1,70,1,x', "1", "1,2,3,4,5", ",,,", "\0", "\udcff,\udcfe,1,x"])
+def test_malformed_line_costs_a_noisy_query_no_other_row(line: str) -> None:
+    header, rows = "id,weight,died,note\n", '1,70,1,x\n2,80,0,"two,\nlines"\n3,90,0,""\n' * 5
+    query = create_query(has_noise=True)
+    check_neighbors(run_command(header + rows * 2, query), run_command(f"{header}{rows}{line}\n{rows}", query))
+
+
+def test_noisy_query_survives_random_bytes() -> None:
+    generator = random.Random(2)
+    alphabet = [b",", b",", b"\t", b'"', b"\n", b"\r", b"1", b"70", b".", b" ", b"\0", b"\xff", b"e", b"-", b"\x1f"]
+    for header in [b"weight,died\n", b"weight\tdied\n"] * 40:
+        content = b"".join(generator.choices(alphabet, k=300))
+        assert sum(run_command(header + content, create_query(has_noise=True))[0]) <= len(content.splitlines())
+
+
+@pytest.mark.parametrize(
+    "value",
+    [*INVALID_TEXTS, "\ud800", b"\xff", True, 1e308, -np.inf, 10**5000, [1], {}, 1j, pd.NaT, pd.NA, Decimal("sNaN")],
+    ids=lambda value: type(value).__name__,
+)
+@pytest.mark.parametrize("categories", [["0", "1"], ["1", "2"]])
+def test_no_cell_of_a_frame_fails_a_noisy_query_or_changes_another_row(value: Any, categories: list[str]) -> None:
+    query = create_query(has_noise=True, max_rows=5)
+    query["columns"][1] = DIED | {"categories": categories}
+    first = send_frame(pd.DataFrame({"weight": [1.234] * 5, "died": [1] * 5}), query)
+    for weight, died in ((1.234, 1), ("1.234", "1")):
+        frame = pd.DataFrame({"weight": [value, *[weight] * 5], "died": [value, *[died] * 5]}, dtype=object)
+        check_neighbors(first, send_frame(frame, query))
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        pa.array([b"\xff", b"1"]).view(pa.string()),
+        pa.array([b"\xff", b"1"]),
+        pa.array([np.inf, 1], pa.float32()),
+        pa.array(["x", "1"]).dictionary_encode(),
+        pa.array([(1 << 64) - 1, 1], pa.uint64()),
+        pa.array([1 << 62, 1], pa.timestamp("ms")),
+    ],
+    ids=range(6),
+)
+def test_no_cell_of_a_parquet_file_fails_a_noisy_query(column: Any) -> None:
+    query = create_query(has_noise=True)
+    check_neighbors(*(run_command(encode_parquet(weight=rows, died=rows), query) for rows in (column, column[1:])))
+
+
+def test_noisy_query_clamps_numbers_and_counts_other_values_as_missing(caplog: pytest.LogCaptureFixture) -> None:
+    sums = run_command("weight;died\n301;1\n-5;2\nx;0\n150,0;0\n", create_query(has_noise=True, max_rows=3))
+    assert sums == [[1, 0, 2, 1], [2, 1, 1], [3, 1], 0, 2 * 1500**2]
+    assert "row 2: the value is '301', expected 0 to 300 (invalid rows: 2)" in caplog.text
+
+
+def test_sum_of_too_many_rows_saturates(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_sums, "_MAX_CHUNK_LENGTH", 1)
+    query = create_query(has_noise=True, weight={"source": "weight", "max": 1 << 31, "edges": [1, 2]})
+    assert send_frame(pd.DataFrame({"weight": [1 << 31] * 3, "died": 0}), query)[-1] == (1 << 63) - 1
+
+
+@pytest.mark.parametrize("delimiter", "\t,")
+def test_stray_quotes_drop_no_patient(delimiter: str) -> None:
+    notes = ["note", "none", '"dizzy (truncated', "none", 'scar of 2"', "none"]
+    content = join_cells(
+        [["70", "1", note] if note != "note" else ["weight", "died", note] for note in notes], delimiter
+    )
+    with pytest.raises(SystemExit, match="row 3: quotes enclose lines that are valid rows"):
+        run_command(content, create_query())
+    assert run_command(content, create_query(), "--quoting=none")[2] == [5, 0]
+    assert run_command(content, create_query(), "--quoting=csv")[2] == [3, 0]
+
+
+@pytest.mark.parametrize("delimiter", "\t,;")
+def test_point_between_thousands_needs_a_decimal_mark(delimiter: str) -> None:
+    content = join_cells([["weight", "died"], ["3.250", "0"], ["980", "0"]], delimiter)
+    query = create_query(weight=BIRTH_WEIGHT)
+    with pytest.raises(SystemExit, match=r"row 2: the value is '3\.250', expected --decimal-mark"):
+        run_command(content, query)
+    assert run_command(content, query, "--decimal-mark=,")[3] == 3250 + 980 - 7000
+    assert run_command(content, query, "--decimal-mark=.")[3] == 3 + 980 - 7000
+    assert run_command(content.replace("980", "980.25"), query)[3] == 3 + 980 - 7000
+
+
+def test_only_the_header_decides_the_decimal_mark_of_a_noisy_query() -> None:
+    query = create_query(has_noise=True, weight=BIRTH_WEIGHT)
+    with pytest.raises(SystemExit, match="needs --decimal-mark"):
+        run_command("weight;died\n", query)
+    assert run_command("weight\tdied\n3.250\t0\n0.5\t0\n", query)[2] == [1, 1]
+    assert run_command("weight,died\n3.250,0\n", query)[2:4] == [[1, 0], 3 - 3500]
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+@pytest.mark.parametrize(
+    ("content", "flags"),
+    [
+        ('"height\n(cm)",weight,died\r\n1,5.7,0\r\n2,300,1\r\n', []),
+        ("weight,died\n5.69999981,0.00\n300.04,1.00\n", []),
+        ("weight;died\n5,7;0,0\n300;1,0\n", ["--decimal-mark=,"]),
+        ('weight,died,note\n5.7,0,"' + "a b\n" * 40_000 + '"\n300,1,\n', []),
+        ('weight,died,note\n5.7,0,"dizzy\ntired, weak, pale"\n300,1,"big" lesion\n\n', []),
+        ('note,weight,died\n"two\nlines",5.7,0\n,300,1\n', []),
+        ('weight\tdied\tnote\n5.7\t0\t"truncated\n300\t1\tnone\n', []),
+        ('weight\tdied\tnote\n5.7\t0\t"two\nlines"\n300\t1\tnone\n', []),
+        (
+            encode_parquet(weight=np.array([5.7, 300], np.float32), died=[Decimal("0.00"), Decimal("1.00")]),
+            ["--decimal-mark=,"],
+        ),
+        (encode_parquet(weight=[Decimal("5.700"), Decimal(300)], died=[b"0", b"1"]), ["--decimal-mark=,"]),
+        (encode_parquet(weight=pa.DictionaryArray.from_arrays([1, 2], [">89", "5.7", "300"]), died=[False, True]), []),
+    ],
+    ids=range(11),
+)
+def test_table_gives_the_same_sums_however_it_was_saved(
+    content: str | bytes, flags: list[str], has_noise: bool
+) -> None:
+    expected = [[0, 1, 1, 0], [1, 1, 0], [2, 0], 57, 1443**2 + 1500**2]
+    assert run_command(content, create_query(has_noise), *flags) == expected
+
+
+def test_only_column_may_have_decimal_commas() -> None:
+    query = create_query() | {"columns": [WEIGHT, WEIGHT]}
+    assert run_command("weight\r\n70,5\r\n80,1\r\n", query, "--decimal-mark=,")[0] == [0, 1, 1, 0]
+
+
+@pytest.mark.parametrize("number", [0.15, 0.35, 5.65, 74.95])
+def test_float32_rounds_like_its_text(number: float) -> None:
+    content = encode_parquet(weight=np.array([number], np.float32), died=[0])
+    assert run_command(content, create_query()) == run_command(f"weight,died\n{number},0\n", create_query())
+
+
+@pytest.mark.parametrize(
+    ("row", "flags", "expected"),
+    [
+        ("Total,150,1", [], "row 4 is labelled as a total in column 'id'"),
+        (",150,1", ["--id-column=id"], "row 4 has no 'id'"),
+        (" 1,90,1", ["--id-column=id"], "row 4 has no 'id' or that of an earlier row"),
+    ],
+)
+def test_row_that_is_no_further_patient_is_not_counted(row: str, flags: list[str], expected: str) -> None:
+    content = "id,weight,died\n1,70,0\n2,80,1\n"
+    with pytest.raises(SystemExit, match=expected):
+        run_command(content + row, create_query(), *flags)
+    assert run_command(content + row, create_query(has_noise=True), *flags) == run_command(content, create_query())
+
+
+def test_check_reports_what_a_noisy_query_would_replace(capsys: pytest.CaptureFixture[str]) -> None:
+    definition = base64.b64encode(json.dumps(create_query(has_noise=True)).encode()).decode()
+    Path("study").write_text(json.dumps({"terms": {"query": {"definition": definition}}}))
+    with pytest.raises(SystemExit, match=r"(?s)the row is ignored.*row 3: the value is '301'"):
+        run_command("weight,died\n70\n301,1\n", {}, "--check=study")
+    with pytest.raises(FileNotFoundError, match="output"):
+        run_command("weight,died\n70,1\n", {}, "--check=study")
+    assert capsys.readouterr().out == "rows: all 1 rows fit the query\n"
