@@ -216,9 +216,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [The NVFlare and Flower adapters discarded a script's seed](bug-adapters-discarded-the-seed.md) | |
+| [Bins and bounds ignored the rounding to `decimals`](bug-bins-ignored-the-rounding.md) | |
 | [Open dashboards ran a validator out of memory](bug-dashboard-requests-exhaust-memory.md) | |
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
+| [Exported standard errors of a survival curve were wrong, and looked exact](bug-exported-standard-errors-were-wrong.md) | |
 | [A query with a large epsilon evaded the rules for exact ones](bug-large-epsilon-evades-exact-rules.md) | |
+| [PyTorch's own loaders exceeded the clip norm](bug-loaders-exceeded-the-clip-norm.md) | |
+| [One row removed its workstation from a query with noise](bug-one-row-removed-a-workstation.md) | |
+| [Ordinary CSV and Parquet files were refused](bug-ordinary-tables-were-refused.md) | |
 | [A lead's rejected change printed success](bug-rejected-lead-change-printed-success.md) | |
 | [Leaving and joining a study added the excluded workstations](bug-rejoining-adds-workstations.md) | |
 | [A key that a quorum had installed could join a study](bug-replaced-key-widens-a-consent.md) | |
@@ -423,6 +429,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Pings from a split replaced an honest leader 24 s after it](bug-stale-pongs-after-a-split.md) | |
 | [A state_dict lacked the versions of its modules](bug-state-dict-lacks-module-versions.md) | |
 | [A stopped command blocked a member's other commands](bug-stopped-command-blocks-a-member.md) | |
+| [Tables were misread in silence](bug-tables-misread-in-silence.md) | |
 | [The total epsilon added the budgets of two units](bug-total-epsilon-adds-units.md) | |
 | [A faulty validator could give a renamed key a colleague's receipt](bug-validator-substitutes-a-colleagues-receipt.md) | |
 | [A faulty validator could deny the credit of a replaced key](bug-validator-denies-a-replaced-keys-credit.md) | |

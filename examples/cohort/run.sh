@@ -16,6 +16,9 @@ ask_query() {
 	fedledger governance approve "$1" --directory south >/dev/null
 	for name in $3; do
 		fedledger governance show "$1" --directory "$name" --wait >/dev/null
+		if [[ $4 == fedledger-statistics ]]; then
+			fedledger study show "$2" --directory "$name" --json | fedledger-statistics "$name"-patients.* --check -
+		fi
 		[[ $name == north ]] || fedledger study join "$2" --directory "$name" &>>setup.log
 	done
 	fedledger study join "$2" --directory north --wait &>>setup.log
