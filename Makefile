@@ -95,8 +95,9 @@ test-quick: ## Run the fast Go tests and one simulated consortium
 test-mutations: ## Introduce known bugs one at a time, and require that the tests detect each
 	go test ./internal/testing/mutation -count 1 -v -parallel $(MUTATION_JOBS) -timeout 30m -mutations
 
-test-upgrade: .tools/fedledger-ca54d32 .tools/fedledger-b92a03e .tools/fedledger-275925f .tools/fedledger-1aee754 ## Upgrade running consortia of the released commits
+test-upgrade: .tools/fedledger-ca54d32 .tools/fedledger-b92a03e .tools/fedledger-275925f .tools/fedledger-1aee754 .tools/fedledger-472dff7 ## Upgrade running consortia of the released commits
 	for binary in $^; do go test ./cmd/fedledger -run RollingUpgrade -old-binary "$$PWD/$$binary" || exit; done
+	go test ./cmd/fedledger -run UpgradeAfterAHalt -old-binary "$$PWD/$(lastword $^)"
 
 .tools/fedledger-%:
 	mkdir -p $@.source

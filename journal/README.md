@@ -18,7 +18,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Execution that no Go release can change](toolchain-independence.md) | |
 | [The upgrade from protocols 1 and 2](upgrade-path.md) | The separate copy of the governance edits, by [product-size.md](product-size.md) |
 | [The rules of earlier protocols in live code](frozen-protocols.md) | |
-| [The ordered halt](ordered-halt.md) | |
+| [The ordered halt](ordered-halt.md) | What the next release must do, by [protocol-6.md](protocol-6.md) |
+| [The upgrade from protocol 5](protocol-6.md) | |
 | [The upgrade from protocol 3](protocol-4.md) | |
 | [A wrong agreed time](wrong-agreed-time.md) | |
 

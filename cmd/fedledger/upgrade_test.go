@@ -58,7 +58,7 @@ func runUpgradeScripts(t *testing.T, archiveName, variables string, names ...str
 	script += fmt.Sprintf("\nexport PORT=%d HTTPS_PROXY=%s NO_PROXY= no_proxy= ARCHIVE='%s' OLD_BINARY='%s'\n",
 		firstPort, startPortProxy(t, firstPort), archivePath, *oldBinary)
 	script += variables + "\n"
-	for _, name := range append([]string{"functions"}, names...) {
+	for _, name := range append([]string{"functions", "studies"}, names...) {
 		script += readFile(t, "testdata", "upgrade", name+".sh")
 	}
 	runScript(t, script)
@@ -112,6 +112,22 @@ func TestStoredConsortiumOfVersion4(t *testing.T) {
 		runUpgradeScripts(t, "version-4.tar.xz", "", "found", "record-with-gateways")
 	}
 	runUpgradeScripts(t, "version-4.tar.xz", "", "stored-with-gateways")
+}
+
+func TestStoredConsortiumOfVersion5(t *testing.T) {
+	t.Parallel()
+	if *shouldRecord {
+		runUpgradeScripts(t, "version-5.tar.xz", "", "found", "record-with-gateways")
+	}
+	runUpgradeScripts(t, "version-5.tar.xz", "", "stored-with-gateways")
+}
+
+func TestUpgradeAfterAHalt(t *testing.T) {
+	if *oldBinary == "" {
+		t.Skip("needs -old-binary of protocol 5; run 'make test-upgrade'")
+	}
+	t.Parallel()
+	runUpgradeScripts(t, "version-5.tar.xz", "", "found", "halted")
 }
 
 func TestRollingUpgrade(t *testing.T) {

@@ -45,7 +45,7 @@ func (snapshots *snapshotStore) loadSnapshot() (*round.Snapshot, error) {
 // through the start of each unproven epoch again, which gets it certified.
 //
 // The write needs no sync: if a crash loses it, the previous snapshot and the synced blocks give the same state.
-// That of a halt is synced, because the release that follows it cannot execute those blocks.
+// That of a halt is synced, so that a later release need not execute those blocks.
 func (snapshots *snapshotStore) storeSnapshot() {
 	snapshot := snapshots.state.Snapshot
 	_, certifiedSize := snapshots.certifier.GetLatest()

@@ -3,6 +3,7 @@ binary=$OLD_BINARY
 old_version=$("$binary" version | sed -n -E 's|.*protocol fedledger/([0-9]+).*|\1|p')
 settings=(--set round_period=0s --set check_in_timeout=2s --set submit_timeout=5s --set grace_period=1s)
 ((old_version == 1)) || settings+=(--set investigation_interval=1)
+((old_version < 5)) || settings+=(--set privacy=exact)
 FEDLEDGER_OUTPUT=model.safetensors sh train.sh none
 number=0
 for name in "${hospitals[@]}"; do

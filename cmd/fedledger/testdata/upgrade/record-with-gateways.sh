@@ -1,16 +1,24 @@
-# Writes $ARCHIVE with protocol 3 or 4: a member, a standby, two mask layers, a server optimizer, a proposed model, an open
+# Writes $ARCHIVE with protocol 3 to 5: a member, a standby, two mask layers, a server optimizer, a proposed model, an open
 # proposal, a sealed segment and backups. All processes are killed in the submit phase, after the first receipts.
+# Protocol 5 adds studies, a query and the auditor's cache.
+export XDG_CACHE_HOME=$PWD/cache
 fedledger() { "$OLD_BINARY" "$@"; }
 voters=(north south east)
 apply_change settings mask_layer_count=2 server_optimizer=fedavgm retained_rounds=4096 submit_timeout=20s
 apply_change quota north 1025
 apply_change sample-quota north 1000000
 
-# Each changed enrollment is one entry. Keys with few significant digits keep the archive small.
+# Each changed enrollment is one entry. Keys with few significant digits keep the archive small, but the commands of
+# protocol 5 refuse those.
+for index in $(seq 1024); do
+  if ((old_version < 5)); then
+    printf 'filler-%d,%04x%060d\n' "$index" "$index" 1
+  else
+    echo "filler-$index,$(fedledger auditor init --directory "fillers/$index" 2> /dev/null)"
+  fi
+done > filler-keys.csv
 for sample_count in $(seq 64); do
-  for index in $(seq 1024); do
-    printf 'filler-%d,%04x%060d,%d\n' "$index" "$index" 1 "$sample_count"
-  done > fillers.csv
+  sed "s/\$/,$sample_count/" filler-keys.csv > fillers.csv
   fedledger hospital enroll fillers.csv --directory north --wait > /dev/null
 done
 fedledger hospital revoke $(cut -d , -f 1 fillers.csv) --directory north --wait > /dev/null
@@ -38,6 +46,10 @@ start_workstation clinic-ct
 FEDLEDGER_OUTPUT=proposed.safetensors sh train.sh none
 apply_change model proposed.safetensors
 wait_for_credit "${hospitals[@]}" clinic
+if ((old_version >= 5)); then
+  create_studies
+  wait_for_credit "${hospitals[@]}" clinic
+fi
 fedledger governance propose sample-quota west 54321 --directory north
 fedledger validator backup east.zip --plaintext --directory east
 fedledger validator backup backups --incremental --plaintext --directory south
@@ -51,4 +63,4 @@ kill -KILL $(cat ./*.pid)
 wait
 [ -n "$(ls north/data/segments)" ]
 XZ_OPT=-9 tar --owner 0 --group 0 -cJf "$ARCHIVE" "${hospitals[@]}" clinic standby ./*-ct east.zip backups auditor log \
-  genesis.json recent.json old.safetensors
+  genesis.json recent.json old.safetensors $( ((old_version < 5)) || echo cache old-studies.txt)

@@ -31,13 +31,13 @@ rm -f east-ct.blocked
 upgrade_stopped_hospital south
 stop_process east
 upgrade_stopped_hospital east
-choose_policy
+((old_version >= 5)) || choose_policy
 wait_until grep 'round ended.* reason="[0-9]* workstations checked in' north.log
 start_workstation north-ct
 wait_for_credit north south east
 stop_process west
 upgrade_stopped_hospital west
-accept_policy west
+((old_version >= 5)) || accept_policy west
 wait_for_credit "${hospitals[@]}"
 fedledger doctor --directory north
 for name in "${hospitals[@]}"; do stop_process $name-ct; done
