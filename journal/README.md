@@ -217,6 +217,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [An upgrade during the uploads made an honest log `tampered`](bug-upgrade-during-uploads-gave-tampered.md) | |
 | [The NVFlare and Flower adapters discarded a script's seed](bug-adapters-discarded-the-seed.md) | |
 | [Bins and bounds ignored the rounding to `decimals`](bug-bins-ignored-the-rounding.md) | |
 | [Open dashboards ran a validator out of memory](bug-dashboard-requests-exhaust-memory.md) | |

@@ -31,7 +31,7 @@ the check-in of a query would have ended it without an answer, and spent a budge
 auditor's rules for studies have never seen. So a round of protocol 5 always ends:
 
 - Before its roster it aborts like one that ends for a change, which keeps the task and sets no backoff.
-- During the uploads it aborts. No share was released, unless a validator has reported that the round may have closed before a loss of data.
+- During the uploads it aborts, because no share was released. A first version failed it after any failure notice: [bug-upgrade-during-uploads-gave-tampered.md](bug-upgrade-during-uploads-gave-tampered.md).
 - Otherwise it fails, without making an investigation due.
 
 **Cost.** An upgrade of an idle ledger takes one round number.

@@ -206,13 +206,13 @@ func (round earlierRound) upgradeProtocol(block *protocol.FinalizedBlock, versio
 }
 
 // endForUpgrade ends a round of protocol 5, and with it a halt. Before the roster its task stays valid. It counts as a
-// release, toward the study's budget and round limit, only if a validator may have released shares.
+// release, toward the study's budget and round limit, only if its uploads have closed.
 func (round earlierRound) endForUpgrade(block *protocol.FinalizedBlock, version int, interruption error) *Snapshot {
 	state := round.state
 	switch {
 	case state.Roster == nil:
 		state.abortRound(errEndedForUpgrade)
-	case state.Phase == protocol.PhaseSubmit && state.CountFailureNotices() == 0:
+	case state.Phase == protocol.PhaseSubmit:
 		state.abortRound(interruption)
 	default:
 		state.failRound(interruption)

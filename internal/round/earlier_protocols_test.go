@@ -93,3 +93,18 @@ func TestUsedQuotaOfAMemberWaitsForTheEndOfTheRoundFromProtocol4On(t *testing.T)
 		}
 	}
 }
+
+// A failed round is a release, for which the auditor requires the survivors that the close of the uploads has checked.
+func TestUpgradeDuringTheUploadsIsNoReleaseAfterOneFailureNotice(t *testing.T) {
+	state := newEarlierFixture(5, func(*membership.Membership) {})
+	state.sealRoster()
+	state.executeEarlier(newPayload(0, protocol.PayloadFailureNotice, protocol.Notice{}))
+	upgrade := newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{})
+	entries, next := state.ExecuteBlock(
+		&protocol.FinalizedBlock{Height: state.Height + 1, Payloads: []*protocol.Payload{upgrade}})
+	result, err := auditlog.ParseEntry[auditlog.RoundResult](entries[1], auditlog.TypeRoundResult)
+	if err != nil || result.Outcome != auditlog.OutcomeAborted || result.DropoutCount == 0 || next.ReleaseCount != 0 {
+		t.Fatalf("the upgrade appends %s and counts %d releases, expected an aborted round and none",
+			entries, next.ReleaseCount)
+	}
+}
