@@ -15,20 +15,19 @@ import (
 )
 
 // cacheVersion must increase when the rules or the stored types change within one protocol version.
-const cacheVersion = 3
+const cacheVersion = 4
 
-// compatibleCacheVersions lists, by version, the earlier ones whose values it reads, so that an upgrade needs no
-// archived segment. A version belongs here only if each prefix that it has cached is valid under the current rules and
-// gives the same value. Neither cached a prefix with an upgrade to a later protocol, nor 3.1 an open investigation.
-var compatibleCacheVersions = map[string][]string{"audit-6.3": {"audit-5.3", "audit-4.1", "audit-3.1"}}
+// earlierCacheVersions lists those of the releases, latest first. Their values lack part of what the current rules
+// track, so they are used only in place of archived segments (see markInherited).
+var earlierCacheVersions = []string{"audit-5.3", "audit-4.1", "audit-3.1"}
 
 // cache holds values that follow from a verified prefix of a log, by the root of that prefix. It belongs to the user
 // and is outside the copy, so that whoever supplies a copy cannot supply the verdict on it. Each value can be computed
 // again from the segments, so a failure to store or read one is no error. The zero value stores nothing.
 type cache struct {
 	directory string
-	// compatibleDirectories are only read.
-	compatibleDirectories []string
+	// earlierDirectories are only read.
+	earlierDirectories []string
 }
 
 func newCache(ledger wire.Digest, kind string) cache {
@@ -38,7 +37,7 @@ func newCache(ledger wire.Digest, kind string) cache {
 	}
 	version := fmt.Sprintf("audit-%d.%d", wire.Version, cacheVersion)
 	var directories []string
-	for _, name := range append([]string{version}, compatibleCacheVersions[version]...) {
+	for _, name := range append([]string{version}, earlierCacheVersions...) {
 		directories = append(directories, filepath.Join(userDirectory, "fedledger", name, ledger.String(), kind))
 	}
 	return cache{directories[0], directories[1:]}
@@ -67,19 +66,20 @@ func (cache cache) prepareStore(frontier auditlog.Frontier, value any) (storeVal
 	}
 }
 
-func (cache cache) loadValue(frontier auditlog.Frontier, value any) (isFound bool) {
+// loadValue also reports whether an earlier version has stored the value.
+func (cache cache) loadValue(frontier auditlog.Frontier, value any) (isFound, isEarlier bool) {
 	if cache.directory == "" {
-		return false
+		return false, false
 	}
 	name := formatCacheName(frontier)
-	for _, directory := range append([]string{cache.directory}, cache.compatibleDirectories...) {
+	for _, directory := range append([]string{cache.directory}, cache.earlierDirectories...) {
 		content, _ := os.ReadFile(filepath.Join(directory, name)) // An unreadable file fails the comparison.
 		encoded := content[min(len(wire.Digest{}), len(content)):]
 		if bytes.Equal(content, addChecksum(name, encoded)) {
-			return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value) == nil
+			return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value) == nil, directory != cache.directory
 		}
 	}
-	return false
+	return false, false
 }
 
 // deleteOldValues keeps the values of the keptCount longest prefixes.

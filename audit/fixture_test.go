@@ -171,7 +171,13 @@ func (log *testLog) startEpoch(validators ...string) *testLog {
 		entry.Validators = append(entry.Validators, validator)
 	}
 	index := int64(len(log.entries))
-	log.appendEntry(entry).openRound()
+	log.appendEntry(entry).openRound().proveEpoch(index)
+	log.signers, log.signerEpoch = validators, log.domain.Epoch
+	return log
+}
+
+// proveEpoch lets the signers certify the epoch entry at index.
+func (log *testLog) proveEpoch(index int64) {
 	var frontier auditlog.Frontier
 	var stored []tlog.Hash
 	for _, line := range log.entries {
@@ -185,8 +191,6 @@ func (log *testLog) startEpoch(validators ...string) *testLog {
 			return hashes, nil
 		}))
 	log.epochs = append(log.epochs, *auditlog.NewProof(log.entries[index], index, path, log.signCheckpoint()))
-	log.signers, log.signerEpoch = validators, log.domain.Epoch
-	return log
 }
 
 func (log *testLog) signCheckpoint() string {

@@ -85,7 +85,7 @@ func TraceLineage(ctx context.Context, genesis *Genesis, directory string, model
 		current:    map[membership.StudyID]*modelNode{},
 		firstNodes: map[wire.Digest]*modelNode{}, nodes: map[modelKey]*modelNode{}, pending: contributorSums{},
 	}
-	founding := modelReplacement{Model: modelKey{Digest: genesis.parsed.Model}}
+	founding := modelReplacement{Model: newLedgerState(genesis).getCurrentModel(0)}
 	graph.addReplacement(0, membership.FoundingStudyName, founding)
 	lineage := &Lineage{}
 	err = replayDirectory(ctx, genesis, directory, graph.visitEntry, func(replay *replay) error {
@@ -112,9 +112,9 @@ type modelNode struct {
 
 // modelKey identifies the target of a rollback.
 type modelKey struct {
-	Study  membership.StudyID
-	Round  uint64
-	Digest wire.Digest
+	Study            membership.StudyID
+	Round            uint64
+	Digest, Manifest wire.Digest
 }
 
 // modelReplacement makes Model the current one without a round. Only a rollback has its Round.
@@ -142,7 +142,9 @@ func (graph *modelGraph) visitEntry(replay *replay, entry entry, _ []byte) {
 	case *auditlog.RoundResult:
 		if body.IsModelApplied {
 			study := state.getRoundStudy()
-			graph.addNode(graph.current[body.Study], modelKey{body.Study, body.Round, body.ModelDigest}, LineageStep{
+			key := state.getCurrentModel(body.Study)
+			key.Round = body.Round
+			graph.addNode(graph.current[body.Study], key, LineageStep{
 				Kind: StepTrained, Study: study.getName(), TermsDigest: formatOptionalDigest(study.TermsDigest),
 				TrainerDigest: formatOptionalDigest(study.Terms.Trainer), Configuration: study.getRoundConfiguration(),
 				Privacy: string(study.Settings.Privacy), Budget: study.newPrivacyReport(),
@@ -170,7 +172,9 @@ func (graph *modelGraph) addReplacement(round uint64, study string, replacement 
 	if parent != nil {
 		step.Kind = StepRestored
 	}
-	graph.addNode(parent, modelKey{replacement.Model.Study, round, replacement.Model.Digest}, step)
+	key := replacement.Model
+	key.Round = round
+	graph.addNode(parent, key, step)
 }
 
 func (graph *modelGraph) addNode(parent *modelNode, key modelKey, step LineageStep) {

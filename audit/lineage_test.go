@@ -35,7 +35,7 @@ func TestLineageFollowsRollbacksAndConfigurations(t *testing.T) {
 	log.runRound(digests[1], 0, 1, 4).runRound(wire.Digest{}, 3).runRound(digests[2], 0, 2)
 	log.vote(governance.Change{Kind: governance.SetConfiguration, Settings: map[string]string{"rate": "2"}})
 	log.runRound(digests[3], 3).runRound(digests[4], 3)
-	log.vote(governance.Change{Kind: governance.RollBack, Round: 3, Model: digests[2]})
+	log.vote(newRollback(3, digests[2]))
 	log.runRound(digests[5], 1)
 	log.vote(governance.Change{Kind: governance.SetModel, Model: digests[6]})
 	directory := log.runRound(wire.Digest{}).writeDirectory(t)

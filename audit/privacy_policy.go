@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/differential"
-	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -61,24 +60,25 @@ func (state *ledgerState) checkConsent(contribution *auditlog.Contribution) erro
 	study := state.getRoundStudy()
 	policy := state.Credits.Policy
 	consent, hasJoined := state.Credits.Consents[contribution.Hospital]
-	switch accepted := study.Acceptances.Get(contribution.Hospital, policy).Policy; {
+	switch acceptance := study.Acceptances.Get(contribution.Hospital, policy); {
 	case contribution.Study != state.RoundStudy:
 		return fmt.Errorf("workstation %q has signed for study %d, expected %d",
 			contribution.Workstation, contribution.Study, state.RoundStudy)
 	case state.RoundProtocol < firstPolicyProtocol:
 		return nil
 	case study.IsPaused || study.IsPausedByLead || study.IsEnded:
-		return fmt.Errorf("study %q is paused or has ended, but credits workstation %q",
-			study.getName(), contribution.Workstation)
+		return state.qualifyError(fmt.Errorf("study %q is paused or has ended, but credits workstation %q",
+			study.getName(), contribution.Workstation), state.mayLackProposal())
 	case study.Terms.RoundLimit != 0 && study.ReleaseCount >= study.Terms.RoundLimit:
 		return fmt.Errorf("study %q has had its %d rounds, but credits workstation %q",
 			study.getName(), study.Terms.RoundLimit, contribution.Workstation)
 	case state.RoundStudy != 0 && (!hasJoined || !consent.IncludesWorkstation(contribution.Workstation)):
 		return fmt.Errorf("hospital %q has not joined the terms of study %q with workstation %q",
 			contribution.Hospital, study.getName(), contribution.Workstation)
-	case !accepted.Covers(policy):
-		return fmt.Errorf("hospital %q is credited under the policy %+v, but has accepted only %+v",
-			contribution.Hospital, policy, accepted)
+	case !acceptance.Policy.Covers(policy):
+		// Earlier versions could mistake the policy under which a hospital has joined.
+		return state.qualifyError(fmt.Errorf("hospital %q is credited under the policy %+v, but has accepted only %+v",
+			contribution.Hospital, policy, acceptance.Policy), !acceptance.IsSigned())
 	}
 	return state.Credits.addContribution(contribution)
 }
@@ -156,8 +156,7 @@ func (state *ledgerState) checkCoverage() error {
 		creditCounts = append(creditCounts, count)
 		rosterCounts = append(rosterCounts, credits.RosterCounts[hospital])
 	}
-	collusionLimit := cmp.Or(state.getRoundStudy().Terms.CollusionLimit,
-		identity.GetFaultLimit(len(state.listRoundValidators())))
+	collusionLimit := cmp.Or(state.getRoundStudy().Terms.CollusionLimit, getFaultLimit(state.RoundHospitals))
 	coverage := differential.ComputeCoverage(creditCounts, rosterCounts, collusionLimit)
 	if coverage < credits.NoiseCoverage || credits.NoiseCoverage == 0 {
 		return fmt.Errorf("round %d has the noise of %v hospitals outside the %d with the most, expected a positive "+

@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -113,12 +114,17 @@ func requireVerdicts(t *testing.T, logs map[string]*policyLog) {
 	for expected, log := range logs {
 		t.Run(expected, func(t *testing.T) {
 			_, err := Verify(t.Context(), log.genesis, log.writeDirectory(t))
-			if strings.HasPrefix(expected, "valid") {
-				requireSuccess(t, err)
-			} else {
-				requireError(t, err, ErrTampered, expected)
-			}
+			requireVerdict(t, err, expected)
 		})
+	}
+}
+
+func requireVerdict(t *testing.T, err error, expected string) {
+	t.Helper()
+	if strings.HasPrefix(expected, "valid") {
+		requireSuccess(t, err)
+	} else {
+		requireError(t, err, ErrTampered, expected)
 	}
 }
 
@@ -170,16 +176,85 @@ func TestOnlyItsHospitalSignsAnAcceptance(t *testing.T) {
 	})
 }
 
+// newRollback has the manifest of newTestGenesis.
+func newRollback(round uint64, digest wire.Digest) governance.Change {
+	return governance.Change{
+		Kind: governance.RollBack, Round: round, Model: digest,
+		ManifestDigest: wire.HashBytes(wire.Encode(&model.Manifest{})),
+	}
+}
+
 func TestRollbackRestoresAnEarlierModelOfItsStudy(t *testing.T) {
-	rollBack := func(model wire.Digest) *policyLog {
-		return newCohortLog().runRound(wire.Digest{2}, 0, 1, 2).
-			vote(governance.Change{Kind: governance.RollBack, Model: model}).runRound(wire.Digest{})
+	rollBack := func(change governance.Change) *policyLog {
+		return newCohortLog().runRound(wire.Digest{2}, 0, 1, 2).vote(change).runRound(wire.Digest{})
+	}
+	otherManifest := newRollback(1, trainedModel)
+	otherManifest.ManifestDigest = wire.Digest{5}
+	logs := map[string]*policyLog{
+		"valid to the founding model": rollBack(newRollback(0, wire.Digest{9})),
+		"valid to a trained model":    rollBack(newRollback(1, trainedModel)),
+		"has never had":               rollBack(newRollback(1, wire.Digest{3})),
+		"of round 2 with":             rollBack(newRollback(2, trainedModel)),
+		"with manifest 05":            rollBack(otherManifest),
+	}
+	requireVerdicts(t, logs)
+	requireCachedVerdicts(t, logs)
+}
+
+// requireCachedVerdicts is requireVerdicts for a statement that continues from the cached state after each entry.
+func requireCachedVerdicts(t *testing.T, logs map[string]*policyLog) {
+	for expected, log := range logs {
+		for end := 1; end < len(log.entries); end++ {
+			useEmptyCache(t)
+			directory := log.writeDirectory(t)
+			splitEntries(t, directory, log.entries, []int{end})
+			for range 2 {
+				_, err := ComputeStatement(t.Context(), log.genesis, directory, Period{})
+				requireVerdict(t, err, expected)
+			}
+		}
+	}
+}
+
+func TestRollbackSetsOnlyWhatItsProtocolAllows(t *testing.T) {
+	rollBack := func(protocol int, name, value string) *policyLog {
+		change := newRollback(0, wire.Digest{})
+		change.Settings = map[string]string{name: value}
+		return newPolicyLog(func(genesis *membership.Genesis) { genesis.Version = protocol }).
+			runRound(wire.Digest{}).vote(change)
 	}
 	requireVerdicts(t, map[string]*policyLog{
-		"valid to the founding model": rollBack(wire.Digest{9}),
-		"valid to a trained model":    rollBack(trainedModel),
-		"has never had":               rollBack(wire.Digest{3}),
+		"valid with the optimizer":   rollBack(6, "server_optimizer", "fedavg"),
+		"valid in protocol 5":        rollBack(5, "norm_limit", "8"),
+		`rollback sets "norm_limit"`: rollBack(6, "norm_limit", "8"),
+		"rollback sets privacy":      rollBack(5, "privacy", "exact"),
 	})
+}
+
+func TestHospitalAcceptsThePolicyOfTheDecisionThatAdmitsIt(t *testing.T) {
+	const cohort = "joiner,workstation-0"
+	admission := governance.Change{Kind: governance.AddMember, Name: "member"}
+	creditJoiner := func(log *policyLog) *policyLog {
+		log.appendEntry(auditlog.Hospital{
+			Header: log.newHeader(auditlog.TypeHospital), Hospital: "member", IsMember: true,
+		})
+		log.changeWorkstation("joiner", "member", "joiner", false)
+		log.runRound(wire.Digest{}).voteSettings(map[string]string{"cohort": "joiner"})
+		log.domain.Round++
+		log.appendEntry(auditlog.RoundOpen{
+			Header: log.newHeader(auditlog.TypeRoundOpen), Epoch: log.domain.Epoch, ModelDigest: log.model,
+		})
+		log.sealRoster().creditWorkstation("joiner", "member", "joiner")
+		return log
+	}
+	newLog := func() *policyLog { return newPolicyLog(func(*membership.Genesis) {}).runRound(wire.Digest{}) }
+	policy := map[string]string{"privacy": "cohort", "cohort": cohort}
+	logs := map[string]*policyLog{
+		"valid if admitted first": creditJoiner(newLog().vote(admission).voteSettings(policy)),
+		"has accepted only":       creditJoiner(newLog().voteSettings(policy).vote(admission)),
+	}
+	requireVerdicts(t, logs)
+	requireCachedVerdicts(t, logs)
 }
 
 func TestModelChangesOnlyByAggregateOrDecision(t *testing.T) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -17,15 +18,21 @@ func (state *ledgerState) openProposal(proposal *auditlog.Proposal) error {
 		return fmt.Errorf("proposal %d is opened twice", proposal.Proposal)
 	}
 	state.Proposals[proposal.Proposal] = proposal.Change
+	state.FirstKnownProposal = min(state.FirstKnownProposal, proposal.Proposal)
 	return nil
 }
 
-// closeProposal ignores the change of a proposal that lies within the cached prefix of an earlier version.
 func (state *ledgerState) closeProposal(decision *auditlog.Decision) error {
 	encoded, isOpen := state.Proposals[decision.Proposal]
 	delete(state.Proposals, decision.Proposal)
-	if err := state.checkQuorum(decision); err != nil || !isOpen || decision.Outcome != auditlog.OutcomeApplied {
+	if err := state.checkQuorum(decision); err != nil || decision.Outcome != auditlog.OutcomeApplied {
 		return err
+	}
+	if !isOpen {
+		if decision.Proposal < state.FirstKnownProposal {
+			state.applyUnknownProposal()
+		}
+		return nil
 	}
 	change := &governance.Change{}
 	err := json.Unmarshal(encoded, change)
@@ -35,11 +42,12 @@ func (state *ledgerState) closeProposal(decision *auditlog.Decision) error {
 	if err != nil {
 		return fmt.Errorf("proposal %d is applied, but invalid: %w", decision.Proposal, err)
 	}
+	state.recordDerivedCohort(change)
 	return nil
 }
 
-func (state *ledgerState) listRoundValidators() (names []string) {
-	for name, hospital := range state.RoundHospitals {
+func listValidators(hospitals map[string]auditlog.Hospital) (names []string) {
+	for name, hospital := range hospitals {
 		if !hospital.IsRemoved && !hospital.IsMember {
 			names = append(names, name)
 		}
@@ -47,8 +55,12 @@ func (state *ledgerState) listRoundValidators() (names []string) {
 	return names
 }
 
+func getFaultLimit(hospitals map[string]auditlog.Hospital) int {
+	return identity.GetFaultLimit(len(listValidators(hospitals)))
+}
+
 func (state *ledgerState) checkQuorum(decision *auditlog.Decision) error {
-	validators := state.listRoundValidators()
+	validators := listValidators(state.RoundHospitals)
 	quorum := identity.GetQuorum(len(validators))
 	approvalCount := len(slices.DeleteFunc(validators, func(name string) bool {
 		return !slices.Contains(decision.Approvers, name)
@@ -68,7 +80,11 @@ func (state *ledgerState) applyChange(change *governance.Change) error {
 	}
 	switch change.Kind {
 	case governance.AddHospital, governance.AddMember:
-		delete(study.Acceptances, change.Name) // A new hospital accepts the policy under which it joins.
+		// A new hospital accepts the policy under which it joins, which the next decision may already replace.
+		if state.RoundProtocol >= firstPolicyProtocol {
+			acceptance := membership.Acceptance{Policy: study.Settings.GetPolicy()}
+			study.Acceptances = study.Acceptances.Insert(change.Name, acceptance)
+		}
 	case governance.CreateStudy:
 		return state.createStudy(change)
 	case governance.SetTerms:
@@ -82,7 +98,12 @@ func (state *ledgerState) applyChange(change *governance.Change) error {
 		study.Model = change.Model
 		study.Approved.Manifest = change.ManifestDigest
 		state.Replacement = modelReplacement{
-			modelKey{change.Study, change.Round, change.Model}, change.Kind == governance.RollBack,
+			modelKey{change.Study, change.Round, change.Model, change.ManifestDigest},
+			change.Kind == governance.RollBack,
+		}
+		if change.Kind == governance.RollBack && state.RoundProtocol >= firstPolicyProtocol {
+			return cmp.Or(change.CheckRollbackSettings(state.RoundProtocol < firstNamedChangeProtocol),
+				state.changeSettings(study, change.Settings))
 		}
 	case governance.SetConfiguration:
 		study.configure(change.Settings)
@@ -115,6 +136,7 @@ func (state *ledgerState) changeSettings(study *studyState, values map[string]st
 		return err
 	}
 	carried := membership.Acceptances{}
+	maps.Copy(carried, study.Acceptances)
 	for name, hospital := range state.Hospitals {
 		if !hospital.IsRemoved {
 			carried[name] = study.Acceptances.Get(name, previous)

@@ -31,9 +31,6 @@ type replay struct {
 	state   *ledgerState
 	tree    *sampledTree
 	history logHistory
-	// models holds each study's models so far, without their rounds. It grows with the log, so the cache omits it, and
-	// it is nil unless the replay has started at the first entry.
-	models map[modelKey]bool
 	// saveHistory caches the history as of the last cached state.
 	saveHistory func()
 	// indexError names the first index of segments that contradicts the entries. It counts only if those are valid.
@@ -43,8 +40,7 @@ type replay struct {
 func newReplay(directory *logDirectory) *replay {
 	return &replay{
 		logDirectory: directory, state: newLedgerState(directory.genesis), saveHistory: func() {},
-		tree:   newSampledTree(auditlog.Frontier{}, directory.genesis.witnessed.heads),
-		models: map[modelKey]bool{},
+		tree: newSampledTree(auditlog.Frontier{}, directory.genesis.witnessed.heads),
 	}
 }
 

@@ -21,6 +21,10 @@ type logHistory struct {
 	Results        []roundEnd
 	// EpochEnds holds the last checkpoints of epochs that the log has been compared with.
 	EpochEnds []auditlog.Head
+	// Models lists the models of all studies from FirstModelRound on, which is 0 unless the history is inherited. A
+	// zero Manifest is unknown, and with a zero Round so is that.
+	Models          []modelKey
+	FirstModelRound uint64
 }
 
 // roundEnd is the index and the agreed time of a round's result.
@@ -63,17 +67,25 @@ func (replay *replay) prepareSave() (saveState func()) {
 	}
 }
 
-// loadState moves replay to frontier if the cache has the state there.
+// loadState moves replay to frontier if the cache has the state there. An inherited one counts only if the segments
+// cannot give the exact one.
 func (replay *replay) loadState(frontier auditlog.Frontier) (isFound bool) {
 	saved := newLedgerState(replay.genesis) // The cached state has each of these hospitals and workstations too.
-	if !replay.getStateCache().loadValue(frontier, saved) || saved.RoundEpoch > replay.head.Epoch {
+	isFound, isEarlier := replay.getStateCache().loadValue(frontier, saved)
+	if !isFound || saved.RoundEpoch > replay.head.Epoch {
+		return false
+	}
+	if isEarlier {
+		saved.markInherited(replay.genesis.parsed.Version)
+	}
+	if saved.IsInherited && !replay.hasArchivedSegment(frontier.Size) {
 		return false
 	}
 	if err := saved.restoreInvestigations(); err != nil {
 		return false
 	}
 	replay.state = saved
-	replay.models = nil
+	replay.history.FirstModelRound = saved.Domain.Round + 1
 	replay.tree = newSampledTree(frontier, replay.genesis.witnessed.heads)
 	return true
 }
@@ -83,7 +95,11 @@ func (replay *replay) loadState(frontier auditlog.Frontier) (isFound bool) {
 func (replay *replay) skipVerifiedPrefix() {
 	for _, record := range slices.Backward(replay.segmentRecords) {
 		var history logHistory
-		if !replay.getHistoryCache().loadValue(auditlog.Frontier(record), &history) {
+		isFound, isEarlier := replay.getHistoryCache().loadValue(auditlog.Frontier(record), &history)
+		if isEarlier {
+			history.FirstModelRound = uint64(len(history.OpeningIndexes)) + 1
+		}
+		if !isFound || history.FirstModelRound != 0 && !replay.hasArchivedSegment(record.Size) {
 			continue
 		}
 		epochEnds := slices.DeleteFunc(slices.Clone(replay.epochEnds), func(end auditlog.Head) bool {

@@ -60,6 +60,13 @@ type ledgerState struct {
 	RoundStudy, PreviousRoundStudy membership.StudyID
 	// Proposals holds the change of each open proposal as JSON, by ID.
 	Proposals map[uint64][]byte
+	// IsInherited is set if the state continues one that an earlier version has cached. Proposals may then lack those
+	// before FirstKnownProposal.
+	IsInherited        bool
+	FirstKnownProposal uint64
+	// PendingCohorts holds the studies whose cohort the ledger has derived at the end of this round. The value is false
+	// if a later decision may have changed the records from which it did.
+	PendingCohorts map[membership.StudyID]bool
 	// Replacement is zero unless the latest entry has replaced a model.
 	Replacement modelReplacement
 	// HospitalSampleCounts splits SampleCount by hospital.
@@ -87,6 +94,8 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 	state.Studies = map[membership.StudyID]*studyState{
 		0: newStudyState(state.founding.Settings, state.founding.Configuration, genesis.parsed.Model),
 	}
+	state.Studies[0].Approved.Manifest = wire.HashBytes(wire.Encode(&state.founding.Manifest))
+	state.PendingCohorts = map[membership.StudyID]bool{}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.Hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
@@ -181,6 +190,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 	if err := state.checkInvestigations(); err != nil {
 		return err
 	}
+	state.resolveUnchangedCohorts()
 	state.Domain.Round = opening.Round
 	state.Stage = stageCheckIn
 	state.RoundHospitals = maps.Clone(state.Hospitals)

@@ -176,5 +176,9 @@ func (directory *logDirectory) formatEntryLocation(index int64) string {
 }
 
 func (directory *logDirectory) newEntryError(index int64, cause error) error {
-	return fmt.Errorf("%w: %s: %w", ErrTampered, directory.formatEntryLocation(index), cause)
+	verdict := ErrTampered
+	if errors.Is(cause, errInheritedState) {
+		verdict = ErrIncomplete
+	}
+	return fmt.Errorf("%w: %s: %w", verdict, directory.formatEntryLocation(index), cause)
 }

@@ -30,7 +30,7 @@ type studyState struct {
 	// LastRound is the latest that has ended. ReleaseCount counts those that were published or failed.
 	LastRound, ReleaseCount           uint64
 	IsPaused, IsPausedByLead, IsEnded bool
-	// Only study 0 has Acceptances, and only the others have the remaining fields.
+	// Only study 0 has Acceptances. Of the remaining fields it has only Approved.Manifest, which is zero if unknown.
 	Acceptances membership.Acceptances
 	// Approved follows the applied changes, and Terms the study entries.
 	Approved, Terms membership.Terms
@@ -68,6 +68,12 @@ func (study *studyState) getRoundConfiguration() membership.Configuration {
 }
 
 func (state *ledgerState) getRoundStudy() *studyState { return state.Studies[state.RoundStudy] }
+
+// getCurrentModel returns that of study id, without its round.
+func (state *ledgerState) getCurrentModel(id membership.StudyID) modelKey {
+	study := state.Studies[id]
+	return modelKey{Study: id, Digest: study.Model, Manifest: study.Approved.Manifest}
+}
 
 // listStudies returns them in order of ID.
 func (state *ledgerState) listStudies() (studies []*studyState) {
@@ -133,8 +139,10 @@ func (state *ledgerState) openStudyRound(opening *auditlog.RoundOpen) error {
 		return fmt.Errorf("round %d has the configuration %q, expected %q",
 			opening.Round, opening.Configuration, study.getRoundConfiguration())
 	}
-	return cmp.Or(state.checkRoundStudy(opening.RoundStudy), study.checkTerms(),
-		study.checkBudget(opening.Round, opening.Budget, "opens"), state.checkModel(opening.ModelDigest, false))
+	return cmp.Or(state.checkRoundStudy(opening.RoundStudy), study.checkTerms(), state.checkCollusionLimit(),
+		// Earlier versions have ignored the round_rho of a rollback.
+		state.qualifyError(study.checkBudget(opening.Round, opening.Budget, "opens"), study.Settings.IsDifferential()),
+		state.qualifyError(state.checkModel(opening.ModelDigest, false), state.mayLackProposal()))
 }
 
 func (state *ledgerState) endStudyRound(result *auditlog.RoundResult) error {

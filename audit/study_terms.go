@@ -27,8 +27,8 @@ func (state *ledgerState) createStudy(change *governance.Change) error {
 	study := newStudyState(settings, change.Configuration, change.Model)
 	study.Approved = membership.Terms{Study: id, Plan: *change.Plan, Manifest: change.ManifestDigest}
 	state.Studies[id] = study
-	state.Replacement = modelReplacement{Model: modelKey{Study: id, Digest: change.Model}}
-	return cmp.Or(change.Plan.Validate(), study.Settings.Update(change.Settings))
+	state.Replacement = modelReplacement{Model: state.getCurrentModel(id)}
+	return cmp.Or(change.Plan.Validate(), state.changeSettings(study, change.Settings))
 }
 
 // setPlan forgets the consents of those that plan no longer names, as the ledger does.
@@ -60,13 +60,25 @@ func (state *ledgerState) recordTerms(record *auditlog.Study) error {
 	case record.ModelDigest != study.Model:
 		return fmt.Errorf("study %d has the model %v, expected %v", record.Study, record.ModelDigest, study.Model)
 	}
-	if study.Terms.Version == 0 {
-		study.Approved.Policy = record.Terms.Policy // The ledger derives the default cohort, and logs only its digest.
+	state.resolveCohort(record.Study, record.Terms.Policy)
+	if state.Protocol >= firstNamedChangeProtocol && !record.IsEnded {
+		study.Approved.CollusionLimit = min(study.Approved.CollusionLimit, getFaultLimit(state.Hospitals))
 	}
 	study.Terms = *record.Terms
 	study.TermsDigest = record.TermsDigest
 	study.IsEnded = study.IsEnded || record.IsEnded
 	return study.checkTerms()
+}
+
+// checkCollusionLimit requires that the ledger has lowered the limit of the round's study if f has fallen below it.
+func (state *ledgerState) checkCollusionLimit() error {
+	terms := &state.getRoundStudy().Terms
+	if faultLimit := getFaultLimit(state.RoundHospitals); terms.CollusionLimit > faultLimit &&
+		state.RoundProtocol >= firstNamedChangeProtocol {
+		return fmt.Errorf("study %q has collusion_limit=%d, expected at most f=%d",
+			terms.Name, terms.CollusionLimit, faultLimit)
+	}
+	return nil
 }
 
 // checkTerms requires that the terms to which hospitals consent are those of the applied changes.

@@ -35,7 +35,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [An exit from recovery](failed-rounds.md) | The close bound of 24 minutes, by [close-bound.md](close-bound.md); the rule for repeated updates, by [clipping-and-noise.md](clipping-and-noise.md) |
 | [Survivors and weights](survivors-and-weights.md) | |
 | [Many studies in one state machine](studies.md) | |
-| [Auditing and operating studies](auditing-studies.md) | |
+| [Auditing and operating studies](auditing-studies.md) | A default cohort, old caches and a rollback's target, by [bug-derived-cohort-gives-tampered.md](bug-derived-cohort-gives-tampered.md), [bug-earlier-cache-gives-tampered.md](bug-earlier-cache-gives-tampered.md) and [bug-rollback-with-a-false-round.md](bug-rollback-with-a-false-round.md) |
 
 ## Secure aggregation
 
@@ -116,6 +116,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Keys of ended epochs, and rewritten logs](ended-epochs.md) | |
 | [A lost ledger does not begin again](lost-ledger.md) | |
 | [Verifying the log offline](offline-audit.md) | |
+| [Random governance histories](random-governance-histories.md) | |
 | [Outside witnesses, and what auditors lacked](outside-witnesses.md) | |
 
 ## Network, storage and operation
@@ -426,6 +427,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [One silent validator held `governance approve` until its timeout](bug-silent-peer-holds-approval.md) | |
 | [A light gateway gave a renamed key the receipt of another key](bug-light-gateway-serves-another-keys-receipt.md) | |
 | [The simulator's bound on the store omitted the payloads of abandoned blocks](bug-simulator-store-bound-omitted-abandoned-blocks.md) | |
+| [One `study join` stopped every validator for good](bug-join-after-a-deleted-study-panics.md) | |
+| [A new member and a new policy in one round made the log `tampered`](bug-member-and-policy-in-one-round.md) | |
+| [A cohort that the ledger derived made the log `tampered`](bug-derived-cohort-gives-tampered.md) | |
+| [A rollback could carry any setting, and the auditor ignored it](bug-rollback-carries-any-setting.md) | |
+| [The auditor accepted a rollback with a false round or manifest](bug-rollback-with-a-false-round.md) | |
+| [The cache of an earlier release made an honest log `tampered`](bug-earlier-cache-gives-tampered.md) | |
+| [A proposal silently undid a concurrent one](bug-proposal-undoes-another.md) | |
+| [A study kept a collusion limit above f](bug-collusion-limit-above-f.md) | |
 | [A large snapshot could be neither sent nor received](bug-snapshot-size.md) | |
 | [A shard that was written after its round stayed on the disk](bug-spilled-shard-outlives-its-round.md) | |
 | [Pings from a split replaced an honest leader 24 s after it](bug-stale-pongs-after-a-split.md) | |

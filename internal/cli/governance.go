@@ -191,7 +191,7 @@ func describeProposal(proposal *governance.Proposal, overview *governance.Overvi
 	}
 	description.Privacy = cmp.Or(description.Privacy, describePrivacy(overview.Settings.GetPrivacy()))
 	description.Budget = describeNoise(overview, change)
-	description.Exposure = describeExposure(change, &overview.Settings)
+	description.Exposure = cmp.Or(describeExposure(change, &overview.Settings), describeLoweredLimits(change, overview))
 	if overview.Study == nil {
 		description.Acceptance = describeAcceptance(change, overview.Acceptance.Policy)
 	} else if change.Kind == governance.SetTerms || setsPolicy && policy != overview.Study.Terms.Policy ||

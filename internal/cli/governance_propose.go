@@ -89,6 +89,9 @@ func newProposeModelCommand() *cobra.Command {
 				return err
 			}
 			draft.Change = governance.NewModelChange(manifest, file)
+			// The tensors have inherited their rules.
+			draft.Preconditions = governance.NewPreconditions(&membership.Study{Manifest: *overview.Manifest},
+				governance.PreconditionManifest)
 			draft.modelFile = file
 			return nil
 		})

@@ -190,6 +190,8 @@ func newProposeTermsCommand() *cobra.Command {
 			return err
 		}
 		draft.Plan = new(overview.Study.Terms.Plan)
+		draft.Preconditions = governance.NewPreconditions(&membership.Study{Terms: overview.Study.Terms},
+			governance.PreconditionTerms)
 		draft.modelFile, err = options.updatePlan(draft.Plan)
 		if err == nil && bytes.Equal(wire.Encode(draft.Plan), wire.Encode(overview.Study.Terms.Plan)) {
 			return errors.New("the options change none of the study's terms")

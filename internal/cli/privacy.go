@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -99,7 +102,6 @@ func acceptOnJoining(ctx context.Context, command *cobra.Command, client *operat
 	return err
 }
 
-// parseSettings converts epsilon and rounds, and lets privacy=cohort without cohort propose all active workstations.
 func parseSettings(ctx context.Context, draft *proposalDraft, arguments []string) error {
 	if err := parseChange(ctx, draft, arguments); err != nil {
 		return err
@@ -108,12 +110,56 @@ func parseSettings(ctx context.Context, draft *proposalDraft, arguments []string
 	if err != nil {
 		return err
 	}
-	_, hasCohort := draft.Settings["cohort"]
-	if !hasCohort && draft.Settings["privacy"] == string(membership.PrivacyCohort) {
-		draft.Settings["cohort"] = overview.DefaultCohort
+	return completeSettings(&draft.Change, overview)
+}
+
+// completeSettings converts epsilon and rounds, and lets a cohort without a name be all active workstations. Each
+// current setting that it copies or computes with becomes a precondition of change.
+func completeSettings(change *governance.Change, overview *governance.Overview) (err error) {
+	given := maps.Clone(change.Settings)
+	current := overview.Settings.ListValues()
+	_, setsPolicy := change.GetPolicy()
+	privacy := membership.Privacy(cmp.Or(given["privacy"], current["privacy"]))
+	if setsPolicy && privacy == membership.PrivacyCohort && given["cohort"] == "" {
+		change.Settings["cohort"] = overview.DefaultCohort
 	}
-	draft.Settings, err = overview.Settings.ExpandBudget(draft.Settings, overview.SpentRho)
-	return err
+	if change.Settings, err = overview.Settings.ExpandBudget(change.Settings, overview.SpentRho); err != nil {
+		return err
+	}
+	var names []string
+	for name, value := range change.Settings {
+		if given[name] == "" && value != "" && value == current[name] {
+			names = append(names, name)
+		}
+	}
+	if given["rounds"] != "" && change.Settings["max_rho"] == "" {
+		names = append(names, "max_rho")
+	}
+	if given["epsilon"] != "" && given["delta"] == "" && overview.Settings.IsDifferential() {
+		names = append(names, "delta")
+	}
+	change.Preconditions = governance.NewPreconditions(&membership.Study{Settings: overview.Settings}, names...)
+	return nil
+}
+
+// describeLoweredLimits names the studies whose collusion limit exceeds f after change, or returns "".
+func describeLoweredLimits(change *governance.Change, overview *governance.Overview) string {
+	validators := membership.ListValidators(overview.Hospitals)
+	if change.Kind != governance.RemoveHospital || membership.FindHospital(validators, change.Name) < 0 {
+		return ""
+	}
+	faultLimit := identity.GetFaultLimit(len(validators) - 1)
+	var names []string
+	for _, study := range overview.Studies {
+		if study.State != governance.StudyEnded && study.CollusionLimit > faultLimit {
+			names = append(names, study.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("f falls to %d, so the studies %q get new terms with collusion_limit=%[1]d, and stop until "+
+		"their hospitals have joined again", faultLimit, names)
 }
 
 // describeExposure returns how change can expose members of the current cohort, or "".

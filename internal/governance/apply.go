@@ -25,7 +25,11 @@ func (executor *Executor) applyChange(
 	members *membership.Membership, change *Change,
 ) (*membership.Membership, error) {
 	var err error
+	if !executor.isBeforeProtocol6 {
+		err = cmp.Or(change.checkPreconditions(members), change.CheckRollbackSettings(false))
+	}
 	switch {
+	case err != nil:
 	case executor.isProtocol3:
 		return change.applyTo(members)
 	case change.IsForOtherStudy():

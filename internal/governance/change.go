@@ -90,6 +90,10 @@ type Change struct {
 
 	Plan          *membership.Plan         `json:"plan,omitempty"`
 	Configuration membership.Configuration `json:"configuration,omitempty"`
+
+	// Preconditions holds, by name, the digest of each value of Study from which a change of its terms, settings or
+	// model is derived. The change is invalid once one of those differs.
+	Preconditions map[string]wire.Digest `json:"preconditions,omitempty"`
 }
 
 // NewModelChange returns the change that makes canonical, a canonical file of manifest, the global model.
@@ -122,6 +126,9 @@ func (change *Change) describeFields() (text string, stated Change) {
 	if change.Study != 0 && text != "" && slices.Contains(studyKinds, change.Kind) {
 		text = fmt.Sprintf("in study %d, %s", change.Study, text)
 		stated.Study = change.Study
+	}
+	if slices.Contains([]Kind{SetTerms, SetSettings, SetModel}, change.Kind) {
+		stated.Preconditions = change.Preconditions // They need no words, because they can only prevent the change.
 	}
 	return text, stated
 }

@@ -202,6 +202,7 @@ func (executor *Executor) prepareOwnAction(hospital identity.HospitalIndex, acti
 }
 
 func (executor *Executor) openProposal(proposer string, motion *Motion) (id uint64, entry any, err error) {
+	motion = executor.addTermsPrecondition(motion)
 	openCount, encoding := 0, wire.Encode(motion)
 	for _, other := range executor.state.Open {
 		if other.Proposer != proposer {

@@ -3,6 +3,7 @@ package governance
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tavora.example/fedledger/internal/membership"
@@ -61,10 +62,29 @@ func (executor *Executor) checkRollback(change *Change) error {
 		"ones", change.Round, change.Model, change.ManifestDigest)
 }
 
-func (change *Change) applyRollback(members *membership.Membership) error {
+// CheckRollbackSettings requires that change, if it is a rollback, sets only the optimizer. Before protocol 6 it could
+// set all but the policy.
+func (change *Change) CheckRollbackSettings(isBeforeProtocol6 bool) error {
+	if change.Kind != RollBack {
+		return nil
+	}
 	if _, setsPolicy := change.GetPolicy(); setsPolicy {
 		// Its approvers would accept the policy for their hospitals.
 		return errors.New("a rollback sets privacy or cohort, expected a settings proposal for those")
+	}
+	allowed := membership.ListOptimizerValues(model.Optimizer{Algorithm: model.FedAdam})
+	for _, name := range slices.Sorted(maps.Keys(change.Settings)) {
+		if _, isAllowed := allowed[name]; !isAllowed && !isBeforeProtocol6 {
+			return fmt.Errorf("a rollback sets %q, expected only the settings of the server optimizer", name)
+		}
+	}
+	return nil
+}
+
+// applyRollback also executes the changes of earlier protocols, so Executor.applyChange has the later rule.
+func (change *Change) applyRollback(members *membership.Membership) error {
+	if err := change.CheckRollbackSettings(true); err != nil {
+		return err
 	}
 	if change.Manifest != nil {
 		members.Manifest = *change.Manifest

@@ -203,6 +203,9 @@ func (executor *Executor) reviseStudy(previous *membership.Membership, change *C
 	if err := cmp.Or(err, view.ValidateStudy()); err != nil {
 		return view.Study, err
 	}
+	if _, setsPolicy := change.GetPolicy(); setsPolicy || executor.isBeforeProtocol6 {
+		deriveCohort(view)
+	}
 	deriveTerms(view)
 	isRevised := !bytes.Equal(wire.Encode(view.Terms), wire.Encode(previous.Terms))
 	isQuery := previous.GetQuery() != nil || view.GetQuery() != nil
@@ -229,6 +232,7 @@ func (executor *Executor) createStudy(members *membership.Membership, change *Ch
 	if err := cmp.Or(checkParticipants(view), view.ValidateStudy(), checkRetainedRounds(view)); err != nil {
 		return nil, err
 	}
+	deriveCohort(view)
 	deriveTerms(view)
 	if err := cmp.Or(executor.admitQuery(view), executor.issueTerms(view), view.CheckPrecision(nil)); err != nil {
 		return nil, err
@@ -267,25 +271,48 @@ func checkParticipants(view *membership.Membership) error {
 	return nil
 }
 
-// deriveTerms copies into the terms, which the caller owns, what they cover of the settings and the model.
-func deriveTerms(view *membership.Membership) {
+// deriveCohort follows a change that sets the policy. Any other leaves a cohort empty, as nobody has voted for one.
+func deriveCohort(view *membership.Membership) {
 	if view.Settings.Privacy == membership.PrivacyCohort && view.Settings.Cohort == "" {
 		view.Settings.Cohort = view.GetDefaultCohort()
 	}
+}
+
+// deriveTerms copies into the terms, which the caller owns, what they cover of the settings and the model.
+func deriveTerms(view *membership.Membership) {
 	view.Terms.Policy = view.Settings.GetPolicy()
 	view.Terms.Manifest = wire.HashBytes(wire.Encode(&view.Manifest))
 }
 
-// issueTerms gives the terms of view a new digest, which voids all consents. Those of the participants stay stored,
-// so that their sequences keep increasing.
+// voidConsents gives the terms of study, which the caller owns, a new digest.
+func voidConsents(study *membership.Study, ledger wire.Digest) {
+	study.Terms.Version++
+	study.TermsDigest = study.Terms.ComputeDigest(ledger)
+}
+
+// issueTerms voids all consents. Those of the participants stay stored, so that their sequences keep increasing.
 func (executor *Executor) issueTerms(view *membership.Membership) error {
-	view.Terms.Version++
-	view.TermsDigest = view.Terms.ComputeDigest(executor.studies.Ledger)
+	voidConsents(&view.Study, executor.studies.Ledger)
 	view.Consents = maps.Clone(view.Consents)
 	maps.DeleteFunc(view.Consents, func(name string, consent membership.Consent) bool {
 		return !executor.isConsentKept(view, name, consent)
 	})
 	return cmp.Or(view.ValidateStudy(), view.CheckCohort()) // A default cohort may be too long.
+}
+
+// ExceedsFaultLimit reports whether study is active with a collusion limit above the f of members. The removal of a
+// validator can cause that.
+func ExceedsFaultLimit(study *membership.Study, members *membership.Membership) bool {
+	return study.Terms != nil && !study.IsEnded &&
+		study.Terms.CollusionLimit > identity.GetFaultLimit(members.CountValidators())
+}
+
+// LowerCollusionLimit gives study new terms with the f of members as t. Fewer hospitals can now expose an update than
+// the consents were signed for, so each participant must join again.
+func LowerCollusionLimit(study *membership.Study, members *membership.Membership, ledger wire.Digest) {
+	study.Terms = new(*study.Terms)
+	study.Terms.CollusionLimit = identity.GetFaultLimit(members.CountValidators())
+	voidConsents(study, ledger)
 }
 
 // checkStudiesAfter keeps a change of the consortium from ruining the precision of an active study.

@@ -40,6 +40,8 @@ type StudySummary struct {
 	Participation    string `json:"participation"`
 	ParticipantCount int    `json:"participant_count"`
 	JoinedCount      int    `json:"joined_count"`
+	// CollusionLimit is that of the terms, and 0 for study 0.
+	CollusionLimit int `json:"collusion_limit,omitempty"`
 	// ReleaseCount counts the published and failed rounds, from protocol 5 on. RoundLimit is that of the terms.
 	ReleaseCount uint64      `json:"release_count"`
 	RoundLimit   uint64      `json:"rounds,omitempty"`
@@ -98,6 +100,7 @@ func NewStudySummary(view *membership.Membership, hospital string) StudySummary 
 	}
 	if view.Terms != nil {
 		summary.Lead = view.Terms.Lead
+		summary.CollusionLimit = view.Terms.CollusionLimit
 		summary.RoundLimit = view.Terms.RoundLimit
 	}
 	switch {

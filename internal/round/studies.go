@@ -33,7 +33,8 @@ func (state *State) carryStudies(next *Snapshot, transition *governance.Transiti
 			})
 		case study == nil:
 		case isEdited, id == state.Study.GetID(), state.isAwaited(id),
-			mayTasksChange && !study.IsEnded, state.hasInvestigationFailed(id), state.hasJoinTimedOut(id):
+			mayTasksChange && !study.IsEnded, state.hasInvestigationFailed(id), state.hasJoinTimedOut(id),
+			next.needsLowerCollusionLimit(study):
 			state.carryStudy(next, id, transition.Replacements[id])
 		}
 	}
@@ -102,8 +103,17 @@ func (state *State) updateStudyRecord(next *Snapshot, view StudyView) {
 		// Nobody can name the source of this aggregate, so all later rounds of the study carry evidence.
 		study.Settings.MaskLayerCount = escrow.MaxMaskLayerCount
 	}
+	if next.needsLowerCollusionLimit(&study) {
+		governance.LowerCollusionLimit(&study, &next.Membership, next.Domain.Ledger)
+	}
 	if study.IsBudgetExhausted != stored.IsBudgetExhausted || study.IsEnded != stored.IsEnded ||
-		study.Settings != stored.Settings {
+		study.Settings != stored.Settings || study.Terms != stored.Terms {
 		next.Membership.PutStudy(study)
 	}
+}
+
+// needsLowerCollusionLimit also holds for the snapshot that the upgrade to protocol 6 builds, so no round of that
+// protocol has a collusion limit above f.
+func (snapshot *Snapshot) needsLowerCollusionLimit(study *membership.Study) bool {
+	return !snapshot.IsBeforeProtocol6() && governance.ExceedsFaultLimit(study, &snapshot.Membership)
 }

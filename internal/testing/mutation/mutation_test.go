@@ -32,6 +32,7 @@ var bugs = slices.Concat(
 	workstationStudyBugs, consentBugs,
 	policyBugs, noiseBugs, studyBugs, studyAccessBugs, policyScheduleBugs, accessBugs,
 	modelBugs, governanceBugs, maskLayerBugs, standbyBugs, storageBugs, dataLossBugs, trustBugs, upgradeBugs,
+	auditBugs,
 )
 
 // bug replaces the only occurrence of original in file. Paths are relative to the directory internal.

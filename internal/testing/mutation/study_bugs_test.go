@@ -36,7 +36,7 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestReplacedKeyOfAHospitalVoidsItsConsent"},
 }, {
 	name: "terms: earlier terms revive their consents", file: "governance/study_change.go",
-	original:    "view.Terms.Version++",
+	original:    "study.Terms.Version++",
 	replacement: "",
 	detectors:   []string{"round.TestReturnToEarlierTermsRevivesNoConsent"},
 }, {
