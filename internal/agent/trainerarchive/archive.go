@@ -16,6 +16,8 @@ import (
 	"path"
 	"regexp"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Limits on the unpacked archive. Directories count as entries, also those that only a file's path implies.
@@ -29,6 +31,9 @@ const (
 
 // unportablePattern matches what Windows reads as a separator, a drive, a stream, a device or another file's name.
 var unportablePattern = regexp.MustCompile(`(?i)[\\:<>"|?*\x00-\x1f]|[. ](/|$)|(^|/)(con|prn|aux|nul|(com|lpt)\d)(/|$)`)
+
+// ambiguousPattern matches the paths that a tar program skips, or that a file system takes for another file's.
+var ambiguousPattern = regexp.MustCompile(`(^|/)\.\.(/|$)|\p{Cf}|~\d+(\.[^./]{1,3})?(/|$)`)
 
 // Validate returns the error that Unpack would have on any system with enough space.
 func Validate(archive []byte) error {
@@ -68,6 +73,9 @@ func Unpack(archive []byte, outputDirectory string) error {
 func visitEntries(archive []byte, visit func(name string, header *tar.Header, content io.Reader) error) error {
 	var stream io.Reader = bytes.NewReader(archive)
 	if bytes.HasPrefix(archive, []byte{0x1f, 0x8b}) {
+		if hasTarChecksum(archive) {
+			return errors.New("the trainer archive starts as both a gzip and a tar file, expected only one")
+		}
 		var err error
 		stream, err = gzip.NewReader(stream)
 		if err != nil {
@@ -75,10 +83,11 @@ func visitEntries(archive []byte, visit func(name string, header *tar.Header, co
 		}
 	}
 	limited := &io.LimitedReader{R: stream, N: maxStreamBytes}
-	reader := tar.NewReader(limited)
+	recorder := &headerRecorder{stream: limited}
+	reader := tar.NewReader(recorder)
 	listing := entryListing{isFile: map[string]bool{}}
 	for {
-		header, err := reader.Next()
+		header, blocks, err := recorder.readHeader(reader)
 		switch {
 		case limited.N == 0:
 			return fmt.Errorf("the trainer archive has more than %d bytes with its headers", maxStreamBytes)
@@ -91,11 +100,16 @@ func visitEntries(archive []byte, visit func(name string, header *tar.Header, co
 		}
 		name := path.Clean(header.Name)
 		// `git archive` starts with a global header, and `tar -C DIRECTORY .` with the root.
-		if header.Typeflag == tar.TypeXGlobalHeader || header.Typeflag == tar.TypeDir && name == "." {
-			continue
+		isSkipped := header.Typeflag == tar.TypeXGlobalHeader || header.Typeflag == tar.TypeDir && name == "."
+		if !isSkipped {
+			err = listing.addEntry(name, header)
 		}
-		err = listing.addEntry(name, header)
 		if err == nil {
+			if err = checkHeaderBlocks(blocks, header); err != nil {
+				err = fmt.Errorf("%w, on which tar programs can disagree", err)
+			}
+		}
+		if err == nil && !isSkipped {
 			err = visit(name, header, reader)
 		}
 		if err != nil {
@@ -106,7 +120,8 @@ func visitEntries(archive []byte, visit func(name string, header *tar.Header, co
 
 // entryListing holds the entries that have been accepted.
 type entryListing struct {
-	// isFile has the paths in lower case, because the file systems of Windows and macOS ignore case.
+	// isFile has the paths in lower case, because the file systems of Windows and macOS ignore case. That of
+	// macOS also ignores the Unicode normalization.
 	isFile    map[string]bool
 	fileCount int
 	sizeBytes int64
@@ -121,6 +136,10 @@ func (listing *entryListing) addEntry(name string, header *tar.Header) error {
 	case !fs.ValidPath(name) || len(name) > maxPathBytes || unportablePattern.MatchString(name):
 		return fmt.Errorf("expected a relative path of at most %d bytes that stays inside the archive and is valid "+
 			"on Windows", maxPathBytes)
+	case ambiguousPattern.MatchString(header.Name) || len(header.Name) > maxPathBytes+len(".//") ||
+		isFile && path.Base(name) != header.Name[strings.LastIndex(header.Name, "/")+1:]:
+		return errors.New(`expected a relative path without "..", invisible characters or a short name of Windows, ` +
+			"and no slash at the end of a file's")
 	case header.Size < 0 || header.Size > MaxUnpackedBytes-listing.sizeBytes:
 		return fmt.Errorf("with its %d bytes, the files exceed %d bytes", header.Size, MaxUnpackedBytes)
 	}
@@ -128,7 +147,8 @@ func (listing *entryListing) addEntry(name string, header *tar.Header) error {
 	if isFile {
 		listing.fileCount++
 	}
-	for key := strings.ToLower(name); key != "."; key = path.Dir(key) {
+	foldedName := norm.NFC.String(strings.ToLower(strings.ToUpper(norm.NFD.String(name))))
+	for key := foldedName; key != "."; key = path.Dir(key) {
 		wasFile, isListed := listing.isFile[key]
 		if isListed && (isFile || wasFile) {
 			return fmt.Errorf("an earlier entry has the path %q, apart from case", key)

@@ -122,6 +122,9 @@ func TestInvalidArchiveWritesNothing(t *testing.T) {
 func FuzzUnpack(f *testing.F) {
 	f.Add(validArchive)
 	f.Add(compress(validArchive))
+	for _, part := range listAmbiguousParts() {
+		f.Add(append(part, validArchive...))
+	}
 	for _, archive := range listInvalidArchives() {
 		f.Add(archive.content)
 	}
