@@ -16,6 +16,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/querytest"
 )
 
@@ -309,7 +310,7 @@ func TestExportAndAllOtherRowsFitSeveralSmallCells(t *testing.T) {
 }
 
 // These are the limits that docs/queries.md states for the suppression.
-func TestEdgesOfBandsCanDetermineASmallCount(t *testing.T) {
+func TestEdgesOfBandsDoNotDetermineASmallCount(t *testing.T) {
 	const content = `questions = [{name = "total", kind = "count"}, {name = "each", kind = "count", by = ["x"]}]
 columns.x = {min = 0, max = 9, decimals = 0, bin_width = 1}
 `
@@ -323,11 +324,14 @@ columns.x = {min = 0, max = 9, decimals = 0, bin_width = 1}
 	for name, otherCounts := range map[string][]int{
 		"408 known rows": {408}, "8 other suppressed cells": slices.Repeat([]int{1}, 8),
 	} {
-		for _, count := range []int{0, 2, 9} {
-			if export(append(otherCounts, count)...) == export(append(otherCounts, 1)...) {
-				t.Errorf("with %s, the counts 1 and %d have equal exports, expected different ones", name, count)
+		knownissue.ExpectFailure(t, "an export can determine a suppressed count", func() error {
+			for count := 2; count < 10; count++ {
+				if export(append(otherCounts, count)...) == export(append(otherCounts, 1)...) {
+					return nil
+				}
 			}
-		}
+			return fmt.Errorf("with %s, only the count 1 gives its export", name)
+		})
 	}
 }
 

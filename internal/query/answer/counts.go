@@ -78,7 +78,7 @@ func (size protection) showChiSquare(statistic float64, degreeCount int, involve
 	}
 	return []Value{
 		size.showTest(statistic, involvesSmallCell), newValue(float64(degreeCount)),
-		size.showTest(pValue, involvesSmallCell),
+		size.showTest(pValue, involvesSmallCell).clamp(0, 1),
 	}
 }
 

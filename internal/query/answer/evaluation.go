@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/query"
@@ -62,6 +63,9 @@ func (group *group) addROC() {
 func (group *group) addDice() {
 	moments := moments{group.tables[0], group.columns}
 	dice := newValue(divide(2*moments.getSum(0), moments.getSum(1)+moments.getSum(2)))
+	if group.isExact && (dice.Estimate < 0 || dice.Estimate > 1) {
+		dice = newValue(math.NaN()) // The overlaps contradict the other columns, which clamping would hide.
+	}
 	group.openTable("Dice", nil, "count", "missing", "dice")(nil,
 		group.showCount(moments.getCount()), group.showCount(moments.getMissingCount()),
 		group.showMean(dice, scoreDeviation, moments.getCount()).clamp(0, 1))

@@ -27,7 +27,7 @@ func (answer *Answer) describe() string {
 	return "The values are exact. An interval covers the width of bins."
 }
 
-// String returns the value to about 5 digits, with its interval.
+// String returns the value to about 5 digits, with its interval, which is rounded outward.
 func (value Value) String() string {
 	format := func(number float64) string {
 		switch {
@@ -38,11 +38,20 @@ func (value Value) String() string {
 		}
 		return strconv.FormatFloat(number, 'g', 5, 64)
 	}
+	formatBound := func(number, direction float64) string {
+		unit := min(1, getLastDigitUnit(number, 5))
+		// The margin keeps a bound whose only error is that of float64.
+		if rounded := math.Round(number/unit) * unit; direction*(number-rounded) > 1e-9*unit {
+			return format(rounded + direction*unit)
+		}
+		return format(number)
+	}
 	switch {
 	case value.IsSuppressed:
 		return "suppressed"
 	case value.HasInterval():
-		return fmt.Sprintf("%s (%s to %s)", format(value.Estimate), format(value.Low), format(value.High))
+		return fmt.Sprintf("%s (%s to %s)", format(value.Estimate), formatBound(value.Low, -1),
+			formatBound(value.High, 1))
 	}
 	return format(value.Estimate)
 }

@@ -55,8 +55,9 @@ func (totals *totals) simulateIntervals(tables []*Table) {
 			tails = make([]valueTails, len(values))
 		}
 		for position, value := range values {
-			tails[position].lows.addNumber(value.Low)
-			tails[position].negatedHighs.addNumber(-value.High)
+			low, high := value.getUnclampedBounds()
+			tails[position].lows.addNumber(low)
+			tails[position].negatedHighs.addNumber(-high)
 		}
 	})
 	for position, value := range listValues(tables)[:len(tails)] {
@@ -70,11 +71,7 @@ func (totals *totals) simulateIntervals(tables []*Table) {
 			lowIndex = min(tailCount, floats.Count(math.IsNaN, lows))
 			highIndex = min(tailCount, floats.Count(math.IsNaN, negatedHighs))
 		}
-		value.Low = lows[lowIndex]
-		value.High = -negatedHighs[highIndex]
-		if math.IsNaN(value.Low) {
-			value.Estimate = math.NaN()
-		}
+		value.setNoiseBounds(lows[lowIndex], -negatedHighs[highIndex])
 	}
 }
 

@@ -70,10 +70,10 @@ func (group *group) addSummaries() {
 		moments := moments{group.tables[index], group.columns[index : index+1]}
 		count := moments.getCount()
 		mean := group.showMean(newValue(divide(moments.getSum(0), count)), moments.getScale(0), count)
-		variance := group.showCovariance(moments, 0, 0).clamp(0, math.Inf(1))
+		variance := group.showCovariance(moments, 0, 0)
 		addRow([]string{column.Name}, group.showCount(count), group.showCount(moments.getMissingCount()),
 			mean.clamp(column.GetEdge(0), column.GetEdge(column.CountLevels())),
-			variance, variance.transform(math.Sqrt))
+			variance.clamp(0, math.Inf(1)), variance.transform(computeSignedRoot).clamp(0, math.Inf(1)))
 	}
 }
 

@@ -75,10 +75,18 @@ func (size protection) showTest(number float64, involvesSmallCell bool) Value {
 	switch {
 	case involvesSmallCell:
 		return suppressed
-	case size > 0:
-		return newValue(roundToDigits(number, 2))
+	case size > 0 && number > 0:
+		rounded := roundToDigits(number, 2)
+		halfStep := getLastDigitUnit(rounded, 2) / 2
+		return Value{Estimate: rounded, Low: rounded - halfStep, High: rounded + halfStep}.
+			transform(func(number float64) float64 { return roundToDigits(number, 3) })
 	}
 	return newValue(number)
+}
+
+// getLastDigitUnit returns the value of a 1 in the last of digitCount significant digits of number.
+func getLastDigitUnit(number float64, digitCount int) float64 {
+	return math.Pow(10, math.Floor(math.Log10(math.Abs(number)*(1+0x1p-40)))+1-float64(digitCount))
 }
 
 func roundToDigits(number float64, digitCount int) float64 {

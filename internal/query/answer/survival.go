@@ -64,6 +64,7 @@ func (group *group) addSurvival() {
 		if !group.isExact && (math.IsNaN(point.standardError) || isNearNoise) {
 			standardError.High = math.Inf(1)
 		}
+		standardError = standardError.clamp(0, math.Inf(1))
 		if !group.isExact || point.eventCount+point.censoredCount > 0 && !group.isSmall(curve[0].atRisk) {
 			addPoint([]string{query.FormatNumber(group.columns[0].GetEdge(index))}, showStep(point.atRisk, 2),
 				showStep(point.eventCount, 1), showStep(point.censoredCount, 1), survival, standardError)
@@ -109,7 +110,7 @@ func (size protection) computeCurve(events, censorings []float64) (curve []survi
 			point.survival *= 1 - divide(point.eventCount, point.atRisk)
 			greenwoodSum += divide(point.eventCount, point.atRisk*(point.atRisk-point.eventCount))
 		}
-		point.standardError = max(0, point.survival) * math.Sqrt(max(0, greenwoodSum))
+		point.standardError = math.Abs(point.survival) * computeSignedRoot(greenwoodSum)
 		curve = append(curve, point)
 	}
 	return curve
@@ -136,12 +137,15 @@ func testLogRank(question string, groups []*group, noiseDeviation float64) *Tabl
 		return slices.Contains(group.labels, query.MissingLabel)
 	})
 	scores, covariance := computeLogRankScores(groups)
+	var lowest, highest float64
 	if noiseDeviation > 0 {
+		lowest, highest = boundLogRankStatistic(groups, noiseDeviation)
 		replicates := mat.NewDense(replicateCount, len(groups), nil)
 		for index := range replicateCount {
 			// The difference cancels the products of two added noise terms, which the noisy counts already account for.
-			difference := simulateLogRankScores(groups, noiseDeviation, index)
-			difference.SubVec(difference, simulateLogRankScores(groups, -noiseDeviation, index))
+			difference, _ := simulateLogRankScores(groups, noiseDeviation, index)
+			opposite, _ := simulateLogRankScores(groups, -noiseDeviation, index)
+			difference.SubVec(difference, opposite)
 			difference.ScaleVec(0.5, difference)
 			replicates.SetRow(index, difference.RawVector().Data)
 		}
@@ -165,14 +169,18 @@ func testLogRank(question string, groups []*group, noiseDeviation float64) *Tabl
 		events, _, _ := group.splitPositives()
 		return group.isSmall(sumValues(events))
 	})
+	values := groups[0].showChiSquare(statistic, rank, involvesSmallCell)
+	if noiseDeviation > 0 {
+		setTestBounds(values, lowest, highest, len(groups)-1)
+	}
 	return &Table{
 		Question: question, Name: "log-rank test", Keys: []string{}, Statistics: testStatistics,
-		Rows: []Row{{[]string{}, groups[0].showChiSquare(statistic, rank, involvesSmallCell)}},
+		Rows: []Row{{[]string{}, values}},
 	}
 }
 
-// simulateLogRankScores returns the scores after further noise. A negative deviation negates the noise of seed.
-func simulateLogRankScores(groups []*group, deviation float64, seed int) *mat.VecDense {
+// simulateLogRankScores is computeLogRankScores after further noise. A negative deviation negates the noise of seed.
+func simulateLogRankScores(groups []*group, deviation float64, seed int) (*mat.VecDense, *mat.SymDense) {
 	random := newRandom(seed)
 	var noisyGroups []*group
 	for _, original := range groups {
@@ -180,8 +188,7 @@ func simulateLogRankScores(groups []*group, deviation float64, seed int) *mat.Ve
 		noisy.tables = []tableTotals{original.tables[0].addNoise(deviation, random)}
 		noisyGroups = append(noisyGroups, &noisy)
 	}
-	scores, _ := computeLogRankScores(noisyGroups)
-	return scores
+	return computeLogRankScores(noisyGroups)
 }
 
 // computeLogRankScores returns each group's observed minus expected events, and their hypergeometric covariance.
@@ -207,7 +214,10 @@ func computeLogRankScores(groups []*group) (*mat.VecDense, *mat.SymDense) {
 		if total <= 1 {
 			continue
 		}
-		shares.ScaleVec(1/total, shares)
+		for index := range groups {
+			// The share of the only group at risk must be exactly 1, or the rounding error counts toward the rank.
+			shares.SetVec(index, shares.AtVec(index)/total)
+		}
 		weight := max(0, eventCount) * max(0, total-eventCount) / max(1, total-1)
 		covariance.SymRankOne(covariance, -weight, shares)
 		for index := range groups {

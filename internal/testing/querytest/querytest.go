@@ -110,7 +110,7 @@ func addRow(columns []query.Column, table query.Table, tensors [][]int64, row Ro
 	cell := 0
 	for _, axis := range table.Axes {
 		column := &columns[axis]
-		cell = cell*(1+column.CountLevels()) + findLevel(column, row[column.Source])
+		cell = cell*(1+column.CountLevels()) + FindLevel(column, row[column.Source])
 	}
 	switch {
 	case len(table.Values) == 0:
@@ -131,7 +131,8 @@ func addRow(columns []query.Column, table query.Table, tensors [][]int64, row Ro
 	}
 }
 
-func findLevel(column *query.Column, text string) (level int) {
+// FindLevel returns the index of text on the axis of column.
+func FindLevel(column *query.Column, text string) (level int) {
 	switch {
 	case text == "":
 		return column.CountLevels()
