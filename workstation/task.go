@@ -28,9 +28,11 @@ type Task struct {
 	client  *Client
 	opening *submission.Opening
 	// round is nil unless opening is that of a round. entryIndex and dueAt are then zero.
-	round          *Round
-	entryIndex     int64
-	dueAt          time.Time
+	round      *Round
+	entryIndex int64
+	dueAt      time.Time
+	// dueTimeError bounds how much earlier dueAt is than the gateway's due time.
+	dueTimeError   time.Duration
 	privacyRefusal error
 }
 
@@ -68,7 +70,9 @@ func (client *Client) waitForTaskEntry(
 			switch {
 			case request.Digest != nil && *request.Digest == task.opening.Digest:
 				return nil, errors.New("the gateway has repeated the known task")
-			case isCurrent && (known == nil || task.entryIndex > known.entryIndex):
+			case isCurrent && known == nil:
+				return attempt.confirmDueTime(ctx, task, latest)
+			case isCurrent && task.entryIndex > known.entryIndex:
 				return task, nil
 			}
 			request.Digest = &task.opening.Digest
@@ -90,21 +94,28 @@ func (attempt *attempt) fetchTask(
 	ctx context.Context, request protocol.Request, latest *submission.Opening,
 ) (*Task, error) {
 	client := attempt.client
+	// The answer may wait in a queue or for a paused process, so its time counts from the request.
+	askedAt := time.Now()
 	response, err := attempt.callForStudy(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	callTime := time.Since(askedAt)
 	opening, entryIndex, err := client.trust.VerifyTask(response, client.study, latest)
 	if err != nil {
 		return nil, err
 	}
 	client.studyID.Store(uint32(opening.GetStudyID()))
 	// A false time must not let a trainer run beyond the round.
-	remaining := min(response.Remaining, time.Duration(opening.Settings.TrainingTime))
-	return &Task{
-		client: client, opening: opening, entryIndex: entryIndex, dueAt: time.Now().Add(remaining),
+	remaining := min(max(0, response.Remaining), time.Duration(opening.Settings.TrainingTime))
+	task := &Task{
+		client: client, opening: opening, entryIndex: entryIndex, dueAt: askedAt.Add(remaining),
 		privacyRefusal: client.checkPrivacy(opening, client.enrollmentVotes.getConfirmedName()),
-	}, nil
+	}
+	if remaining > 0 {
+		task.dueTimeError = callTime
+	}
+	return task, nil
 }
 
 // callForStudy sets request.Study. Until a certified answer has confirmed the ID, it uses the gateway's statement.
@@ -197,7 +208,8 @@ func (task *Task) GetTrainingTime() time.Duration {
 	return time.Duration(task.opening.Settings.TrainingTime)
 }
 
-// GetDueTime returns the local time at which the training time ends, as the gateway stated it. It is zero in a Round.
+// GetDueTime returns the local time at which the training time ends. Check-in lasts longer, unless nobody is missing.
+// It is zero in a Round.
 func (task *Task) GetDueTime() time.Time { return task.dueAt }
 
 // GetStudy returns the study's name, or "" for study 0.

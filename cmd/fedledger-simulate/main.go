@@ -36,6 +36,7 @@ type options struct {
 	hasRelays            bool
 	isPacked             bool
 	hasStudies           bool
+	maxTrainingTime      time.Duration
 	policyCase           string
 	profilePath          string
 }
@@ -81,6 +82,8 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasRelays, "relays", false, "make gateways use relays; without effect beside --links")
 	flags.BoolVar(&selected.isPacked, "packed", false, "set update_bits=15, with a model large enough for it")
 	flags.BoolVar(&selected.hasStudies, "studies", false, "add two to four studies or queries, with joins and leaves")
+	flags.DurationVar(&selected.maxTrainingTime, "max-training-time", 0,
+		"with --studies, draw training times from one minute to this `duration`, and check the stated deadlines")
 	flags.StringVar(&selected.policyCase, "policy", "", fmt.Sprint("add one of the cases ", simulation.PolicyCases))
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	cli.RequireDecimalFlags(command)
@@ -139,6 +142,9 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 	}
 	if selected.hasStudies {
 		schedule.DrawStudies()
+	}
+	if selected.hasStudies && selected.maxTrainingTime > 0 {
+		schedule.DrawLongTrainingTimes(selected.maxTrainingTime)
 	}
 	if selected.policyCase != "" {
 		schedule.DrawPolicy(simulation.PolicyCase(selected.policyCase))

@@ -103,7 +103,10 @@ func (light *Node) Start() error {
 	light.reader = newReader(light)
 	light.models = newModelCache(light)
 	light.downloads = newDownloads(light)
-	light.studies = studyTracker{light: light, tasks: map[membership.StudyID]*answer{}}
+	light.studies = studyTracker{
+		light: light, tasks: map[membership.StudyID]*answer{},
+		clock: core.NewTaskClock(&light.Config, light.peers, light.updates.Request),
+	}
 	light.InitialModel = nil
 	light.updateAccess()
 	light.updates.Request(0)
@@ -126,6 +129,7 @@ func (light *Node) update() {
 	}
 	light.sessions.AnswerRequests()
 	light.studies.fetchTasks()
+	light.studies.clock.Poll()
 	light.reader.update()
 	if light.roles != nil {
 		light.downloads.update(light.studies.listStudies())
@@ -189,8 +193,6 @@ func (light *Node) enterRound(fetched *answer) {
 	if opening.Domain.Round < light.context.Domain.Round {
 		return
 	}
-	followedRound, _ := light.getPosition()
-	light.studies.enterRound(&opening.Opening, first, followedRound > 0 && followedRound+1 == opening.Domain.Round)
 	// The reader has verified the entry.
 	entry, _ := auditlog.ParseEntry[auditlog.RoundOpen]([]byte(fetched.Proof.Entry), auditlog.TypeRoundOpen)
 	if light.roles != nil {
@@ -200,6 +202,7 @@ func (light *Node) enterRound(fetched *answer) {
 	}
 	self := identity.GatewayIndex(index)
 	view := round.NewHospitalView(&opening.Opening, self.GetHospital(), first.Enrollment)
+	light.studies.enterRound(&opening.Opening, first, view.Committee)
 	light.roles = &roles{
 		light: light, self: self, opening: fetched, study: entry.Study, view: view, eventCount: 1,
 		audit: light.newEventAudit(view, first),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
@@ -38,6 +39,8 @@ func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) e
 		light.recordEvents(from, wire.GetHeader[round.EventReport](message))
 	case wire.KindParticipationReport:
 		light.history.handleReport(light.context.Committee, from, wire.GetHeader[statistics.Report](message))
+	case wire.KindTaskTimeReport:
+		light.studies.clock.HandleReport(from, wire.GetHeader[core.TaskTimeReport](message))
 	case wire.KindQueryAnswer:
 		light.trust.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))
 		light.rollback.handleAnswer(from, wire.GetHeader[protocol.QueryAnswer](message))

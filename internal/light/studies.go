@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/session"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
@@ -63,14 +64,14 @@ type studyTracker struct {
 	tasks map[membership.StudyID]*answer
 	// shown is the study of the round's opening, which is study 0 if that is the public one.
 	shown *study
-	clock core.TaskClock
+	clock *core.TaskClock
 }
 
-// enterRound takes the opening and the first event of a round. isLive reports that the process has followed the last.
-func (tracker *studyTracker) enterRound(opening *protocol.Opening, first *round.Event, isLive bool) {
+// enterRound takes the opening and the first event of a round.
+func (tracker *studyTracker) enterRound(opening *protocol.Opening, first *round.Event, committee *identity.Committee) {
 	tracker.references = first.Tasks
 	tracker.shown = newStudy(opening)
-	tracker.clock.RecordTasks(tracker.light.Host.Now(), first.Tasks, isLive)
+	tracker.clock.RecordTasks(committee, first.Tasks)
 	maps.DeleteFunc(tracker.tasks, func(id membership.StudyID, _ *answer) bool {
 		return tracker.findReference(id) == nil
 	})
@@ -205,11 +206,15 @@ func (source readerSource) AnswerTask() {
 	reference := tracker.findReference(request.Study)
 	if fetched.Refusal != nil {
 		source.respond(protocol.Response{Refusal: fetched.Refusal})
-	} else if (reference == nil || task.entryIndex == reference.EntryIndex) &&
-		request.AcceptsTask(task.entryIndex, task.digest) {
+		return
+	}
+	if reference != nil && task.entryIndex != reference.EntryIndex ||
+		!request.AcceptsTask(task.entryIndex, task.digest) {
+		return
+	}
+	if remaining, isFound := request.FindTrainingTime(tracker.clock); isFound {
 		source.respond(protocol.Response{
-			Proof: fetched.Proof, Task: fetched.Task, Enrollment: request.FindEnrollment(),
-			Remaining: max(0, tracker.clock.GetDueTime(request.Study).Sub(source.light.Host.Now())),
+			Proof: fetched.Proof, Task: fetched.Task, Enrollment: request.FindEnrollment(), Remaining: remaining,
 		})
 	}
 }

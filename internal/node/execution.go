@@ -104,14 +104,13 @@ func (node *Node) installSnapshot(snapshot *round.Snapshot, verifier *auditlog.V
 func (node *Node) openRound(snapshot *round.Snapshot) {
 	state, entry := round.Open(snapshot)
 	state.Governance.SetFoundingManifest(&node.Genesis.Membership.Manifest)
-	isLive := node.roleManager.roles != nil && node.state.Result != nil
 	node.state = state
 	node.artifacts.Manifests = listManifests(state)
 	node.retained = newArtifactIndex(state)
 	node.listMissingArtifacts = node.artifacts.WatchMissing(node.retained.digests)
 	node.encodedTasks = map[membership.StudyID][]byte{}
 	node.openedAt = node.Host.Now()
-	node.taskClock.RecordTasks(node.openedAt, snapshot.ListTasks(), isLive)
+	node.taskClock.RecordTasks(state.Committee, snapshot.ListTasks())
 	node.log.Append(snapshot.Frontier, [][]byte{entry})
 	node.updateAccess()
 	var epochIndex int64

@@ -3,10 +3,12 @@ package node
 import (
 	"maps"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/node/catchup"
 	"tavora.example/fedledger/internal/node/checkpoint"
 	"tavora.example/fedledger/internal/node/logstore"
@@ -31,6 +33,8 @@ func listMessageTypes() wire.MessageTypes {
 
 	// events holds those of a hospital with 10,000 workstations.
 	events := wire.Limits{MaxBytes: 4 << 20, MaxItemCount: 256 << 10}
+	// tasks holds the time of each active study and of study 0.
+	tasks := wire.Limits{MaxBytes: 8 << 10, MaxItemCount: 12 * (membership.MaxActiveStudies + 2)}
 	const shard, large = wire.BodyShard, wire.BodyArtifact
 	types := wire.MessageTypes{
 		wire.KindPeerStatus:          {Decode: wire.DecodeAs[peers.Status], Limits: scalar},
@@ -48,6 +52,9 @@ func listMessageTypes() wire.MessageTypes {
 
 		wire.KindParticipationRequest: {Decode: wire.DecodeAs[statistics.Request], Limits: scalar},
 		wire.KindParticipationReport:  {Decode: wire.DecodeAs[statistics.Report], Limits: statistics.ReportLimits},
+
+		wire.KindTaskTimeRequest: {Decode: wire.DecodeAs[core.TaskTimeRequest], Limits: tasks},
+		wire.KindTaskTimeReport:  {Decode: wire.DecodeAs[core.TaskTimeReport], Limits: tasks},
 
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
@@ -109,6 +110,12 @@ func (node *Node) routeMessage(from identity.PublicKey, message wire.Message) er
 		return node.answerParticipationRequest(from, wire.GetHeader[statistics.Request](message))
 	case wire.KindParticipationReport:
 		node.participations.HandleReport(node.state.Committee, from, wire.GetHeader[statistics.Report](message))
+	case wire.KindTaskTimeRequest:
+		if node.roleManager.roles != nil {
+			node.taskClock.HandleRequest(from, wire.GetHeader[core.TaskTimeRequest](message))
+		}
+	case wire.KindTaskTimeReport:
+		node.taskClock.HandleReport(from, wire.GetHeader[core.TaskTimeReport](message))
 	case wire.KindCheckpointSignature:
 		node.certifier.HandleSignature(from, wire.GetHeader[checkpoint.Signature](message))
 	case wire.KindCheckpoint:

@@ -98,6 +98,7 @@ func (node *Node) Start() error {
 	node.log = logstore.New(node.Store)
 	node.artifacts = artifact.NewCache(node.Host, node.Store)
 	node.peers = peers.NewTable(node.Host, node.self, node.TimeoutFactor)
+	node.taskClock = core.NewTaskClock(&node.Config, node.peers, node.requestUpdate)
 	scaledHost := node.TimeoutFactor.WrapHost(node.RunClock.WrapHost(node.Host))
 	node.certifier = checkpoint.New(checkpoint.Config{
 		Host:          scaledHost,
@@ -189,6 +190,9 @@ func (node *Node) update() {
 	}
 	node.updateStatistics()
 	node.sessions.AnswerRequests()
+	if node.roleManager.roles != nil {
+		node.taskClock.Poll()
+	}
 	node.heartbeats.sendHeartbeat()
 	if node.ReportReadiness != nil {
 		node.ReportReadiness(node.IsReady())

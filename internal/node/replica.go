@@ -39,7 +39,7 @@ type replica struct {
 	retained  artifactIndex
 	// listMissingArtifacts returns those of retained that are not stored.
 	listMissingArtifacts func() []wire.Digest
-	taskClock            core.TaskClock
+	taskClock            *core.TaskClock
 	// encodedTasks holds those that clients have asked for during the round.
 	encodedTasks map[membership.StudyID][]byte
 	// participations serves only monitoring.

@@ -150,7 +150,7 @@ func (manager *roleManager) enterPhase() {
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.RestoreAge(manager.openedAt)
 	roles.timer.Self = roles.self
-	roles.timer.TaskDueAt = manager.taskClock.GetDueTime(state.Study.GetID())
+	roles.timer.TaskDueAt, _ = manager.taskClock.GetOwnTime(state.Study.GetID())
 	roles.timer.ListAwaitedStudies = manager.demand.listAwaitedStudies
 	roles.timer.RunClock = manager.RunClock
 	roles.timer.WatchGroups = roles.custodian.WatchGroups
@@ -185,6 +185,7 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	if roles == nil {
 		return
 	}
+	manager.taskClock.UpdateOwnTimes()
 	roles.custodian.Update()
 	roles.assembler.Update()
 	roles.forwarder.Update()
@@ -242,6 +243,8 @@ const maxPausedRoundAge = time.Hour
 func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	state := manager.state
 	timer := manager.roles.timer
+	var isTaskTimeConfirmed bool
+	timer.TaskDueAt, isTaskTimeConfirmed = manager.taskClock.GetOwnTime(state.Study.GetID())
 	// The departed validators are peers for this round only, so it must not end before its epoch is proven.
 	// Only the operator asks to end a halted round.
 	if state.Phase != protocol.PhaseCheckIn || manager.isEpochUnproven() || state.Snapshot.IsHalted {
@@ -256,7 +259,7 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 		!isDue && len(manager.demand.listAwaitedStudies(true)) > 0
 	if len(state.CheckIns) == 0 {
 		manager.updateIdleRound(isEndNeeded)
-		return start.HasLatest && isDue
+		return start.HasLatest && isDue && isTaskTimeConfirmed
 	}
 	// A change does not wait for the training time. The minimum age keeps one hospital's changes from ending each round
 	// before the others have checked in again.
@@ -264,7 +267,7 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	if isEndNeeded && age >= timeout && timer.TaskDueAt.Sub(now) > timeout {
 		timer.SubmitIdleNotice()
 	}
-	return true
+	return isTaskTimeConfirmed
 }
 
 // updateIdleRound asks to end a round without a check-in if it has reached maxPausedRoundAge, or with isEndNeeded,

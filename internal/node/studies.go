@@ -87,12 +87,15 @@ func (source *logSource) AnswerTask() {
 	if !request.AcceptsTask(task.EntryIndex, task.Digest) || !node.isCertified(task.EntryIndex) {
 		return
 	}
+	remaining, isFound := request.FindTrainingTime(node.taskClock)
+	if !isFound {
+		return
+	}
 	if node.encodedTasks[request.Study] == nil {
 		node.encodedTasks[request.Study] = node.state.Snapshot.EncodeTask(request.Study)
 	}
 	source.respondWithProof(task.EntryIndex, protocol.Response{
-		Task: node.encodedTasks[request.Study], Enrollment: request.FindEnrollment(),
-		Remaining: max(0, node.taskClock.GetDueTime(request.Study).Sub(node.Host.Now())),
+		Task: node.encodedTasks[request.Study], Enrollment: request.FindEnrollment(), Remaining: remaining,
 	})
 }
 

@@ -43,6 +43,8 @@ const (
 	KindParticipationRequest
 	KindParticipationReport
 	KindFragmentReport
+	KindTaskTimeRequest
+	KindTaskTimeReport
 )
 
 // Kinds on LanePayload.

@@ -1,6 +1,9 @@
 package session
 
 import (
+	"time"
+
+	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -76,6 +79,14 @@ func (request *Request) AcceptsTask(index int64, digest wire.Digest) bool {
 	isAccepted := index > 0 && index >= request.Start && (request.Digest == nil || *request.Digest != digest)
 	request.isSleeping = !isAccepted
 	return isAccepted
+}
+
+// FindTrainingTime returns Response.Remaining of a task. Only a workstation waits for it.
+func (request *Request) FindTrainingTime(clock *core.TaskClock) (remaining time.Duration, isFound bool) {
+	if request.FindEnrollment() == nil {
+		return 0, true
+	}
+	return clock.FindStatedTime(request.Study)
 }
 
 func (request *Request) answerStudyList() { request.Source.AnswerStudyList() }

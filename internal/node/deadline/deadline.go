@@ -36,7 +36,8 @@ type Timer struct {
 	// IsVerifyingShardSince and IsGatewayComputing describe the local work that the dropout notice waits for.
 	IsVerifyingShardSince func(start time.Time) bool
 	IsGatewayComputing    func() bool
-	// TaskDueAt is the end of the study's training time, before which check_in_timeout does not run.
+	// TaskDueAt is the end of the study's training time, before which check_in_timeout does not run. It must not
+	// change once the timer has started.
 	TaskDueAt time.Time
 	// ListAwaitedStudies, if not nil, completes each notice.
 	ListAwaitedStudies func(isIdle bool) []membership.StudyID
@@ -195,12 +196,24 @@ func (timer *Timer) adoptPeerDeadline() {
 	if earliest := timer.createdAt.Add(timer.peers.ScaleTimeout(reconnectionTime)); deadline.Before(earliest) {
 		deadline = earliest
 	}
+	if earliest := timer.getPromisedDeadline(); deadline.Before(earliest) {
+		deadline = earliest
+	}
 	if deadline.Before(timer.deadline) {
 		timer.moveWindow(deadline.Sub(timer.deadline))
 	}
 	if !timer.isPaused {
 		timer.peerLead = max(0, timer.deadline.Sub(stated))
 	}
+}
+
+// getPromisedDeadline returns the earliest end of check-in that the gateways' statements of TaskDueAt allow. It is in
+// the past in another phase, or without a training time.
+func (timer *Timer) getPromisedDeadline() time.Time {
+	if timer.phase != protocol.PhaseCheckIn {
+		return time.Time{}
+	}
+	return timer.TaskDueAt.Add(time.Duration(timer.state.Study.Settings.CheckInTimeout))
 }
 
 // adoptPeerDueTime ends the phase once f+1 peers, and so an honest one, state that it is due.

@@ -50,6 +50,9 @@ func (timer *Timer) startWithinTimeLimit(now time.Time) {
 	// A pause may have moved the deadline beyond the end of the period, from which GetWindow computes it.
 	length = max(length, timer.timeLimit.UntilDeadline)
 	deadline = now.Add(min(length, timer.timeLimit.Remaining))
+	if promised := timer.getPromisedDeadline(); timer.TaskDueAt.After(now) && deadline.Before(promised) {
+		deadline = promised
+	}
 	timer.timeLimit.UntilDeadline = deadline.Sub(now)
 	timer.startedAt = deadline.Add(-length)
 	timer.deadline = deadline

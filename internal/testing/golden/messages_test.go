@@ -111,6 +111,8 @@ var messageKinds = map[string]wire.Kind{
 
 	"ParticipationRequest": wire.KindParticipationRequest,
 	"ParticipationReport":  wire.KindParticipationReport,
+	"TaskTimeRequest":      wire.KindTaskTimeRequest,
+	"TaskTimeReport":       wire.KindTaskTimeReport,
 }
 
 func addMessages(t *testing.T, vectors golden.Vectors) {

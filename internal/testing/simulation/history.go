@@ -268,6 +268,7 @@ func (history *history) checkResult(result *auditlog.RoundResult) {
 	history.checkBudget(round, result.Budget)
 	history.checkRepetition(round)
 	history.recordTurn(round)
+	history.checkTrainingTimes()
 	world.checkCloseBound()
 	world.checkCredits(round)
 	if result.Outcome == auditlog.OutcomeFailed {

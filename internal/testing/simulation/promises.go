@@ -42,6 +42,7 @@ func (world *world) recordPhaseTime(phase protocol.Phase) {
 	switch round := world.history.getCurrentRound(); phase {
 	case protocol.PhaseSubmit:
 		round.sealedAt = world.Elapsed
+		world.history.checkTrainingTimes()
 	case protocol.PhaseRecovery:
 		round.closedAt = world.Elapsed
 	}

@@ -47,6 +47,8 @@ type Schedule struct {
 	Policy PolicyCase
 	// Studies is the result of DrawStudies.
 	Studies []Study
+	// HasLongTrainingTimes is set by DrawLongTrainingTimes.
+	HasLongTrainingTimes bool
 	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.
 	BurstDistribution Distribution
 	// ShareKeyLifetime is that of core.Config.

@@ -61,3 +61,10 @@ func TestIdleStudyStopsNoOther(t *testing.T) {
 		t.Errorf("the counts are %v, expected two aborted rounds of the study", counts)
 	}
 }
+
+func TestStatedDeadlinesUnderGeneratedFaults(t *testing.T) {
+	sweepSchedules(t, 3, func(schedule *simulation.Schedule) {
+		schedule.DrawStudies()
+		schedule.DrawLongTrainingTimes(4 * time.Minute)
+	}, "studies: stated deadlines checked", "studies: promised credits")
+}

@@ -51,6 +51,7 @@ func (workstation *workstation) runStudy(actor *actor) {
 		minRound = opening.Domain.Round + 1
 		isOfTask := opening.IsOfStudy(study.Name) && (task == nil || task.IsSameTask(opening))
 		if isOfTask && opening.Domain.Round <= actor.history.getLastRound() {
+			workstation.enteredRound = opening.Domain.Round
 			workstation.runRound(actor, opening, response.Enrollment)
 		} else if opening.IsOfStudy(study.Name) {
 			minRound-- // The round may still take the result of its own task.
@@ -150,8 +151,12 @@ func (workstation *workstation) trainTask(actor *actor) *submission.Opening {
 			workstation.timelyTask = timelyTask{number: task.Task, issuedAt: study.taskChangedAt}
 		}
 		workstation.fetchInputs(actor.world, task)
-		remaining := max(0, study.taskChangedAt+study.TrainingTime-actor.Elapsed)
-		actor.sleep(drawElement(actor.random, 0, remaining/2, remaining))
+		if actor.schedule.HasLongTrainingTimes {
+			workstation.trainUntilStatedTime(actor, task)
+		} else {
+			remaining := max(0, study.taskChangedAt+study.TrainingTime-actor.Elapsed)
+			actor.sleep(drawElement(actor.random, 0, remaining/2, remaining))
+		}
 		actor.count("studies: tasks trained")
 		return task
 	}

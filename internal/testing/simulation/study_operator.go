@@ -33,7 +33,8 @@ func (validator *validator) runStudyOperator(actor *actor) {
 	validator.runActions(actor, func(overview *governance.Overview) (*governance.Action, []byte) {
 		change, body := actor.findStudyChange()
 		vote := validator.selectVote(overview, change,
-			governance.CreateStudy, governance.SetTerms, governance.EndStudy, governance.SetConfiguration)
+			governance.CreateStudy, governance.SetTerms, governance.EndStudy, governance.SetConfiguration,
+			governance.PauseTraining)
 		if vote != nil && vote.Propose != nil {
 			return vote, body
 		}

@@ -37,6 +37,9 @@ type workstation struct {
 	usedTask   uint64
 	wait       roundWait
 	timelyTask timelyTask
+	training   trainingRun
+	// enteredRound is the last round of a study other than 0 for which it may have checked in.
+	enteredRound uint64
 	// drivers holds the operations in progress.
 	drivers []*operationDriver
 	// previous is the last participation, whose requests a replay repeats.
