@@ -115,4 +115,17 @@ var deadlineBugs = []bug{{
 	name: "drafts outlast the grace period", file: "core/gateway/batch_expiry.go",
 	original: "if !sealer.isDue() ||", replacement: "if true ||",
 	detectors: []string{"core/gateway.TestStaggeredCountersignaturesCostNoCredit"},
+}, {
+	name: "a peer's deadline reverts a stated due time", file: "node/deadline/deadline.go",
+	original:    "earliest := timer.getPromisedDeadline(); deadline.Before(earliest)",
+	replacement: "earliest := timer.getPromisedDeadline(); false",
+	detectors:   []string{"light.TestLiarCannotRevertAStatedTime"},
+}, {
+	name: "a restart reverts a stated due time", file: "core/task_clock.go",
+	original: "if honestBound.Before(task.own.promisedAt) {", replacement: "if false {",
+	detectors: []string{"light.TestLiarCannotRevertAStatedTime"},
+}, {
+	name: "a stated due time counts from the receipt", file: "core/task_statements.go",
+	original: "stated.askedAt.Add(stated.remaining)", replacement: "stated.receivedAt.Add(stated.remaining)",
+	detectors: []string{"light.TestDelayedReportsMakeNoStatedTimeLate"},
 }}
