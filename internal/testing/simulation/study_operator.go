@@ -32,6 +32,10 @@ func (validator *validator) runStudyOperator(actor *actor) {
 	operator := &studyOperator{actor: actor, machine: validator, isRestless: actor.random.IntN(3) == 0}
 	validator.runActions(actor, func(overview *governance.Overview) (*governance.Action, []byte) {
 		change, body := actor.findStudyChange()
+		// The pause precedes the studies, beside which it would fail a slow round.
+		if actor.schedule.HasLongTrainingTimes && len(actor.history.studies) == 1 && !overview.IsPaused {
+			change, body = &governance.Change{Kind: governance.PauseTraining}, nil
+		}
 		vote := validator.selectVote(overview, change,
 			governance.CreateStudy, governance.SetTerms, governance.EndStudy, governance.SetConfiguration,
 			governance.PauseTraining)

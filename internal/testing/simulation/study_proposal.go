@@ -136,9 +136,6 @@ func (world *world) findStudyChange() (change *governance.Change, body []byte) {
 			return &governance.Change{Kind: governance.EndStudy, Study: study.id}, nil
 		}
 	}
-	if world.schedule.HasLongTrainingTimes && len(history.studies) > 1 && history.studies[0].taskNumber != 0 {
-		return &governance.Change{Kind: governance.PauseTraining}, nil
-	}
 	// If study 0 cannot train, a round that no other study waits for stays open until a check-in or a change.
 	current := history.getCurrentRound()
 	if len(history.studies) > 1 && history.studies[0].taskNumber == 0 && !current.hasDeadline &&

@@ -16,7 +16,7 @@ import (
 func (schedule *Schedule) DrawLongTrainingTimes(maxTime time.Duration) {
 	const stream = 46
 	random := rand.New(rand.NewPCG(schedule.Seed, stream))
-	schedule.HasLongTrainingTimes = true
+	schedule.HasLongTrainingTimes = len(schedule.Studies) > 0
 	longest := max(time.Minute, maxTime>>random.IntN(6))
 	for index := range schedule.Studies {
 		study := &schedule.Studies[index]
