@@ -3,6 +3,7 @@ package agent
 // A study with a training time publishes its task before its round. This file runs the trainer in that time.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type advanceRun struct {
 	err     error
 	// hasStartedTrainer is false if err precedes the run.
 	hasStartedTrainer bool
+	// use is that of the round in progress, or nil between rounds.
+	use *resultUse
 }
 
 // isPostponed reports a round that ended before its roster, so that its task may still be the study's.
@@ -105,7 +108,7 @@ func (agent *agent) stopAdvanceRun(cause error) {
 	agent.advance = nil
 	run.cancel(cause)
 	<-run.done
-	agent.trainer.reportOutcome(run.task.GetTaskNumber())
+	agent.trainer.reportOutcome(*cmp.Or(run.use, &resultUse{task: run.task.GetTaskNumber(), withdrawal: cause}))
 }
 
 // takeAdvanceResult waits for the run of the round's task, and sets work.advanceResult.

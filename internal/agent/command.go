@@ -43,7 +43,7 @@ func newCommandTrainer(options Options) (*commandTrainer, error) {
 }
 
 func (*commandTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
-func (*commandTrainer) reportOutcome(uint64)                             {}
+func (*commandTrainer) reportOutcome(resultUse)                          {}
 func (trainer *commandTrainer) waitUntilIdle()                           { trainer.cleanup.Wait() }
 func (trainer *commandTrainer) close()                                   { trainer.cleanup.Wait() }
 

@@ -17,7 +17,7 @@ type roundEndTrainer struct{ hasSeenRoster atomic.Bool }
 
 func (*roundEndTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
 func (*roundEndTrainer) waitUntilIdle()                                   {}
-func (*roundEndTrainer) reportOutcome(uint64)                             {}
+func (*roundEndTrainer) reportOutcome(resultUse)                          {}
 func (*roundEndTrainer) close()                                           {}
 
 func (trainer *roundEndTrainer) train(ctx context.Context, task task) ([]byte, error) {

@@ -95,7 +95,7 @@ func TestSlowRunCostsOnlyTheRoundsThatItOverlaps(t *testing.T) {
 			if err != nil {
 				lostRounds = append(lostRounds, round)
 			}
-			trainer.reportOutcome(round)
+			trainer.reportOutcome(resultUse{task: round, round: round})
 			<-roundContext.Done()
 			cancelRound()
 		}

@@ -54,6 +54,7 @@ type participation struct {
 	advanceResult []byte
 	// trained is the file that was masked.
 	trained []byte
+	use     resultUse
 	// isFileRefused reports a failure whose reason may quote the trained file.
 	isFileRefused bool
 }
@@ -100,6 +101,10 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	work := &participation{
 		agent: agent, round: round, record: record, earlierRecord: earlierRecord, startedAt: time.Now(),
 		agentContext: ctx, roundContext: roundContext, releaseTrainer: func() {},
+		use: resultUse{task: record.getTaskNumber(), round: record.Round},
+	}
+	if agent.advance != nil {
+		agent.advance.use = &work.use
 	}
 	err := work.contribute()
 	work.releaseTrainer()
@@ -110,7 +115,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	case ctx.Err() != nil:
 		return err
 	case errors.Is(err, errOutcomeUnknown):
-		agent.stopAdvanceRun(errRoundEnded)
+		defer agent.stopAdvanceRun(errRoundEnded) // The trainer first needs the completed record.
 		return work.finishRound(ctx, result, gap)
 	case (isFinal || errors.Is(err, errRoundEnded)) && work.isEarlierRecordValid():
 		agent.logger.Warn("cannot contribute to the round that the restart interrupted", "error", err)
@@ -144,6 +149,8 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	}
 	if !errors.Is(context.Cause(roundContext), errRoundPostponed) || work.trained != nil {
 		agent.stopAdvanceRun(errRoundEnded)
+	} else if agent.advance != nil {
+		agent.advance.use = nil
 	}
 	work.reportOutcome()
 	if work.hasStartedTrainer && work.checkedInCount == 0 {
@@ -160,7 +167,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 // reportOutcome leaves the trainer waiting if a later round takes its result.
 func (work *participation) reportOutcome() {
 	if work.advance == nil {
-		work.trainer.reportOutcome(work.record.getTaskNumber())
+		work.trainer.reportOutcome(work.use)
 	}
 }
 
@@ -304,6 +311,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		work.record.WeightCap = work.weightCap
 		work.recordBudget()
 		work.trained = trained
+		work.use.isSubmitted = work.held == nil
 		work.reportLosses(trained)
 	}
 	return update, err

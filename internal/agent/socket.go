@@ -24,10 +24,11 @@ const (
 // round, and the first complete update ends it.
 type assignment struct {
 	task
-	trained []byte
+	offerState *offerState
+	trained    []byte
 	// failure is the error that the trainer has reported in place of trained.
-	failure                           error
-	isFetched, isWithheld, isAnswered bool
+	failure                error
+	isWithheld, isAnswered bool
 }
 
 // socketTrainer serves a trainer over HTTP on a Unix socket.
@@ -43,9 +44,11 @@ type socketTrainer struct {
 	// wasFetched reports that the last task was fetched, so its trainer is expected back even if it is still busy.
 	wasFetched bool
 	assignment *assignment
-	// offeredRound is the round of the latest assignment, and reportedRound that of the latest outcome.
-	offeredRound, reportedRound uint64
-	timer                       runTimer
+	// offeredRound is the round of the latest assignment.
+	offeredRound uint64
+	// offers is oldest first.
+	offers []*offerState
+	timer  runTimer
 }
 
 func listenOnSocket(path string) (net.Listener, error) {
@@ -139,12 +142,15 @@ func (trainer *socketTrainer) waitUntilAvailable(ctx context.Context) (hasReturn
 }
 
 func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []byte, err error) {
-	offered := &assignment{task: task}
-	trainer.changeState(func() { trainer.assignment, trainer.offeredRound = offered, task.round })
+	offered := &assignment{task: task, offerState: &offerState{number: task.round}}
+	trainer.changeState(func() {
+		trainer.assignment, trainer.offeredRound = offered, task.round
+		trainer.addOffer(offered.offerState)
+	})
 	err = trainer.waitUntil(ctx, func() bool { return offered.isAnswered })
 	trainer.changeState(func() {
 		switch {
-		case err == nil || offered.isFetched:
+		case err == nil || offered.offerState.isFetched:
 			err = cmp.Or(err, offered.failure)
 		case offered.isWithheld:
 			err = errTaskWithheld
@@ -152,13 +158,9 @@ func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []b
 			err = errTaskNotRequested
 		}
 		trained, offered.trained, offered.isAnswered = offered.trained, nil, true
-		trainer.assignment, trainer.wasFetched = nil, offered.isFetched
+		trainer.assignment, trainer.wasFetched = nil, offered.offerState.isFetched
 	})
 	return trained, err
 }
 
 func (*socketTrainer) waitUntilIdle() {}
-
-func (trainer *socketTrainer) reportOutcome(round uint64) {
-	trainer.changeState(func() { trainer.reportedRound = round })
-}

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
-	"io/fs"
 	"net/http"
 	"strconv"
+
+	"tavora.example/fedledger/workstation"
 )
 
 func (trainer *socketTrainer) newHandler() http.Handler {
@@ -38,7 +40,7 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 		trainer.waitingCount++
 		// A run that cannot end in time would overlap the next round and make the trainer late for that one too.
 		offered := trainer.assignment
-		if offered != nil && !offered.isFetched && !trainer.timer.canFinish(offered.uploadDeadline.Load()) {
+		if offered != nil && !offered.offerState.isFetched && !trainer.timer.canFinish(offered.uploadDeadline.Load()) {
 			afterRound = max(afterRound, offered.round)
 			offered.isWithheld = true
 		}
@@ -48,7 +50,7 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 		if offered == nil || offered.isAnswered || offered.round <= afterRound {
 			return false
 		}
-		fetched, offered.isFetched = offered.task, true
+		fetched, offered.offerState.isFetched = offered.task, true
 		trainer.timer.startRun(offered.task)
 		return true
 	})
@@ -118,76 +120,98 @@ func (trainer *socketTrainer) respondWhen(
 	}
 }
 
-// serveResult accepts the round's first update or failure, and answers each with the round's outcome once that is on
-// disk.
+var errOtherUpdate = errors.New("the agent has accepted another update for this task")
+
+// serveResult accepts an offer's first update or failure, and answers it with the outcome once that is on disk.
 func (trainer *socketTrainer) serveResult(
-	writer http.ResponseWriter, request *http.Request, accept func(round uint64, request *http.Request) error,
+	writer http.ResponseWriter, request *http.Request, accept func(offered *offerState, request *http.Request) error,
 ) {
 	round, err := strconv.ParseUint(request.PathValue("round"), 10, 64)
-	if err == nil {
-		err = accept(round, request)
+	trainer.mutex.Lock()
+	offered := trainer.findOffer(round)
+	trainer.mutex.Unlock()
+	if err == nil && offered != nil {
+		err = accept(offered, request)
 	}
 	// A client that is still sending would not see the response.
 	_, _ = io.Copy(io.Discard, request.Body)
+	if errors.Is(err, errOtherUpdate) {
+		writeRecord(writer, newLocalRecord(round, workstation.OutcomeRefused, err.Error()))
+		return
+	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if trainer.waitUntil(request.Context(), func() bool {
-		return round != trainer.offeredRound || round <= trainer.reportedRound
+	var reported offerState
+	if offered != nil && trainer.waitUntil(request.Context(), func() bool {
+		reported = *offered
+		return reported.use != nil
 	}) != nil {
 		http.Error(writer, "the agent is stopping", http.StatusServiceUnavailable)
 		return
 	}
-	record, err := trainer.directory.loadTaskRecord(round)
-	if errors.Is(err, fs.ErrNotExist) {
-		record = &Record{
-			Version: recordVersion,
-			Round:   round,
-			Outcome: OutcomeAbsent,
-			Reason:  "the agent has not checked in for this round",
-		}
-	} else if err != nil {
+	record, err := trainer.directory.loadOutcome(round, reported)
+	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	writeRecord(writer, record)
+}
+
+func writeRecord(writer http.ResponseWriter, record *Record) {
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(record) // The record is on disk for a trainer that has disconnected.
 }
 
-func (trainer *socketTrainer) acceptUpdate(round uint64, request *http.Request) error {
-	trainer.mutex.Lock()
-	offered := trainer.assignment
-	isExpected := offered != nil && offered.round == round && !offered.isAnswered
-	trainer.timer.finishRun(round, !isExpected)
-	trainer.mutex.Unlock()
-	if !isExpected {
-		return nil
+// findOpenAssignment needs the mutex. It returns nil unless offered still takes a result.
+func (trainer *socketTrainer) findOpenAssignment(offered *offerState) *assignment {
+	if open := trainer.assignment; open != nil && open.offerState == offered && !open.isAnswered {
+		return open
 	}
-	trained, err := offered.readTrainedFile(request.Body, request.ContentLength)
+	return nil
+}
+
+func (trainer *socketTrainer) acceptUpdate(offered *offerState, request *http.Request) (err error) {
+	trainer.mutex.Lock()
+	open := trainer.findOpenAssignment(offered)
+	trainer.timer.finishRun(offered.number, open == nil)
+	trainer.mutex.Unlock()
+	var hash maphash.Hash
+	hash.SetSeed(updateSeed)
+	var trained []byte
+	if open != nil {
+		trained, err = open.readTrainedFile(io.TeeReader(request.Body, &hash), request.ContentLength)
+	} else {
+		_, err = io.Copy(&hash, request.Body)
+	}
 	// An incomplete request may be repeated, whereas an oversized file is the result of the run.
 	if err != nil && !errors.Is(err, errFileTooLarge) {
 		return err
 	}
+	isOther := false
 	trainer.changeState(func() {
-		if !offered.isAnswered {
-			offered.trained, offered.isAnswered = trained, true
-			offered.failure = err
+		if open != nil && !open.isAnswered {
+			open.trained, open.failure, open.isAnswered = trained, err, true
+			offered.hasUpdate, offered.updateHash = err == nil, hash.Sum64()
 		}
+		isOther = offered.hasUpdate && offered.updateHash != hash.Sum64()
 	})
+	if isOther {
+		return errOtherUpdate
+	}
 	return nil
 }
 
-func (trainer *socketTrainer) acceptFailure(round uint64, request *http.Request) error {
+func (trainer *socketTrainer) acceptFailure(offered *offerState, request *http.Request) error {
 	reason, err := io.ReadAll(io.LimitReader(request.Body, maxFailureBytes))
 	if err != nil {
 		return err
 	}
 	trainer.changeState(func() {
-		offered := trainer.assignment
-		if offered != nil && offered.round == round && !offered.isAnswered {
-			offered.failure = fmt.Errorf("the trainer reported %q", reason)
-			offered.isAnswered = true
+		if open := trainer.findOpenAssignment(offered); open != nil {
+			open.failure = fmt.Errorf("the trainer reported %q", reason)
+			open.isAnswered = true
 		}
 	})
 	return nil

@@ -39,9 +39,19 @@ type trainer interface {
 	train(ctx context.Context, task task) ([]byte, error)
 	// waitUntilIdle waits for the processes of the latest run, as far as the agent owns them.
 	waitUntilIdle()
-	// reportOutcome follows the saved outcome of the task with that number, or its withdrawal.
-	reportOutcome(round uint64)
+	// reportOutcome follows the saved outcome of a task, or its withdrawal. Only the first call after train counts.
+	reportOutcome(use resultUse)
 	close()
+}
+
+// resultUse states what has become of a trainer's result.
+type resultUse struct {
+	task uint64
+	// round is the one whose record has the outcome. It is 0 if the task was withdrawn, for the reason withdrawal.
+	round      uint64
+	withdrawal error
+	// isSubmitted is set once the result is masked. Any credit without it is that of another update.
+	isSubmitted bool
 }
 
 // readTrainedFile reads sizeBytes from reader. The limit admits F64 tensors in place of F16 and extra metadata, so
