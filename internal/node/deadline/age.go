@@ -49,7 +49,7 @@ func (timer *Timer) MeasureIdleTime() time.Duration {
 // saveAge saves the age at growing intervals, while the round has no check-in or must abort.
 func (timer *Timer) saveAge(now time.Time) {
 	isAgeNeeded := timer.phase == protocol.PhaseCheckIn && (len(timer.state.CheckIns) == 0 || timer.mustAbort)
-	if !isAgeNeeded || now.Sub(timer.ageSavedAt) < max(minSaveInterval, now.Sub(timer.createdAt)/saveDivisor) {
+	if !isAgeNeeded || now.Sub(timer.ageSavedAt) < max(timer.saveInterval, now.Sub(timer.createdAt)/saveDivisor) {
 		return
 	}
 	timer.ageSavedAt = now

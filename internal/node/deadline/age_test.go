@@ -8,7 +8,6 @@ import (
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -71,11 +70,9 @@ func TestRestartsDoNotProlongARoundWithTooFewEnrolledWorkstations(t *testing.T) 
 
 func TestRestartsWithinASecondDoNotProlongARound(t *testing.T) {
 	t.Parallel()
-	cluster := startRoundWithTooFewEnrolledWorkstations(t)
-	node := cluster.Validators[0].Node
-	firstRound := node.GetStatus().Round
-	knownissue.ExpectFailure(t, "a process that runs for less than 1 s saves no age", func() error {
-		return runRestartLoop(cluster, 900*time.Millisecond)
-	})
-	cluster.WaitUntil("the next round", func() bool { return node.GetStatus().Round > firstRound })
+	for _, restartInterval := range []time.Duration{900 * time.Millisecond, 400 * time.Millisecond} {
+		if err := runRestartLoop(startRoundWithTooFewEnrolledWorkstations(t), restartInterval); err != nil {
+			t.Errorf("restartInterval=%v: %v", restartInterval, err)
+		}
+	}
 }
