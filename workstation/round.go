@@ -54,6 +54,9 @@ type Roster struct {
 	// Weight is the workstation's sample count, at most WeightCap, unless the roster has raised it to cover far heavier
 	// updates. Its share of the aggregate is Weight/TotalWeight.
 	Weight, WeightCap, TotalWeight uint64
+	// HasFrozenWeights reports that Weight is that of the cohort's first released round. Under privacy=cohort without
+	// it, a release of this round fixes the weights for good.
+	HasFrozenWeights bool
 }
 
 // GetNumber returns the number of the round.
@@ -281,6 +284,7 @@ func (round *Round) fetchRoster(ctx context.Context, attempt *attempt) (*Roster,
 		NormLimit:  round.opening.Manifest.GetMaxNormLimit(encoding),
 		NormBudget: round.participation.GetBudget(), EncodedLimit: round.participation.GetCoordinateLimit(),
 		Weight: weight.SampleCount, WeightCap: uint64(entry.WeightCap), TotalWeight: weight.TotalSampleCount,
+		HasFrozenWeights: round.participation.HasFrozenWeights(),
 	}
 	if previous := round.roster.Swap(new(roster)); previous == nil {
 		round.startEarlyProbes()

@@ -183,7 +183,8 @@ func (agent *agent) resumeFromRecord(record *Record) error {
 	agent.reportedSampleCount = record.ReportedSampleCount
 	agent.missed.addIntervals(record.UncheckedRounds)
 	agent.backlog.addRounds(record.PendingRounds...)
-	if record.Result == nil {
+	// A round after LastRound may be paused for long, so it is left to a later process.
+	if record.Result == nil && record.getTaskNumber() <= agent.getLastRound() {
 		agent.logger.Info("continuing the round that the restart interrupted", "round", record.Round)
 		agent.backlog.addRounds(record.Round)
 	}

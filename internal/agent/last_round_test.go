@@ -1,13 +1,11 @@
 package agent
 
 import (
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 func TestRecordAfterTheLastRoundDoesNotDelayTheExit(t *testing.T) {
@@ -26,11 +24,8 @@ func TestRecordAfterTheLastRoundDoesNotDelayTheExit(t *testing.T) {
 			Directory: cluster.getDirectory(0), LastRound: pausedRound - 1, Stdout: io.Discard, Stderr: io.Discard,
 			listen: cluster.newTrainerListener(0),
 		}))
-		knownissue.ExpectFailure(t, "the agent waits for the result of a round after LastRound", func() error {
-			if delay := time.Since(startedAt); delay >= backlogTimeout {
-				return fmt.Errorf("the agent exits after %v, expected less than %v", delay, backlogTimeout)
-			}
-			return nil
-		})
+		if delay := time.Since(startedAt); delay >= backlogTimeout {
+			t.Errorf("the agent exits after %v, expected less than %v", delay, backlogTimeout)
+		}
 	})
 }

@@ -2,13 +2,11 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -52,11 +50,8 @@ func TestReasonOfALateTrainerIsNotAMissingRoster(t *testing.T) {
 			t.Fatal("the agent has no roster when the trainer returns, expected one")
 		}
 		record := cluster.waitForRecord(0, 1, workstation.OutcomeLate, "")
-		knownissue.ExpectFailure(t, "the reason of a late trainer names the roster", func() error {
-			if strings.Contains(record.Reason, "roster") {
-				return fmt.Errorf("the reason is %q, expected one that names the trainer", record.Reason)
-			}
-			return nil
-		})
+		if strings.Contains(record.Reason, "roster") || !strings.Contains(record.Reason, "trainer") {
+			t.Errorf("the reason is %q, expected one that names the trainer", record.Reason)
+		}
 	})
 }

@@ -43,8 +43,9 @@ type participation struct {
 	roundContext context.Context
 	// uploadDeadline is that of the round's task.
 	uploadDeadline atomic.Pointer[time.Time]
-	// weightCap may be read once waitForRoster has returned.
-	weightCap uint64
+	// weightCap and hasFrozenWeights may be read once waitForRoster has returned.
+	weightCap        uint64
+	hasFrozenWeights bool
 	// checkedInCount is the sample count of the check-in, or 0 before one has started.
 	checkedInCount    uint32
 	hasStartedTrainer bool
@@ -273,6 +274,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	}
 
 	isCountUsable := work.getSampleCount() > 0
+	isCountConfigured := isCountUsable && work.reportedSampleCount == 0
 	if isCountUsable {
 		startCheckIn()
 	}
@@ -299,11 +301,19 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	case !isCountUsable:
 		startCheckIn()
 	}
-	work.recordCountDifference()
 	workers.Wait()
-	if ctx.Err() != nil {
+	switch {
+	case ctx.Err() != nil && work.uploadDeadline.Load() != nil:
+		return nil, fmt.Errorf("%w as the trainer returned its model; stop training at the task's deadline",
+			context.Cause(ctx))
+	case ctx.Err() != nil:
 		return nil, fmt.Errorf("%w before the roster arrived", context.Cause(ctx))
+	case isCountConfigured && work.wouldFreezeWrongWeight():
+		return nil, work.newFailure(workstation.OutcomeRefused, fmt.Sprintf("the round would fix the cohort's weight "+
+			"at the %d samples of config.toml, but the trainer reports %d; the next round uses those",
+			work.checkedInCount, work.reportedSampleCount))
 	}
+	work.recordCountDifference()
 	update, err := work.maskUpdate(trained)
 	work.isFileRefused = err != nil
 	if err == nil {
@@ -322,6 +332,7 @@ func (work *participation) waitForRoster(ctx context.Context) error {
 	if err == nil {
 		work.uploadDeadline.Store(&roster.Deadline)
 		work.weightCap = roster.WeightCap
+		work.hasFrozenWeights = roster.HasFrozenWeights
 	}
 	return err
 }

@@ -2,9 +2,11 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -59,6 +61,39 @@ func TestSampleCountAboveTheEnrolledMaximumEarnsTheMaximum(t *testing.T) {
 			record := cluster.waitForRecord(0, round, workstation.OutcomeFinalized, "100 of 110 samples")
 			if record.Receipt.SampleCount != 100 {
 				t.Errorf("round %d: sample count is %d, expected 100", round, record.Receipt.SampleCount)
+			}
+		}
+	})
+}
+
+func TestCohortFreezesTheReportedSampleCounts(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		settings := map[string]string{
+			"privacy": "cohort", "cohort": "workstation-0,workstation-1,workstation-2,workstation-3",
+		}
+		cluster.createStudy(membership.Plan{Name: "lung"}, settings, nil, 0, 1, 2, 3)
+		for index := range hospitalCount {
+			cluster.startStudyAgent(index, Options{Study: "lung"})
+			client := cluster.connectTrainer(index, "lung")
+			cluster.startInBackground(func(ctx context.Context) (err error) {
+				// The counts change in each round, which must abort only the first.
+				for number, count := uint64(0), 20+index; err == nil; count++ {
+					if number, _, err = client.fetchTask(ctx, number); err == nil {
+						_, err = client.sendUpdate(ctx, number, encodeModel(fmt.Sprint(count), 1, float64(index)))
+					}
+				}
+				return nil
+			})
+		}
+		for index := range hospitalCount {
+			records := cluster.waitForCredits(index, "lung", 2)
+			if first := records[0]; !first.Result.IsPublished || first.Receipt.SampleCount < 20 {
+				t.Errorf("workstation %d has its first credit for %d samples with the result %+v, expected a "+
+					"reported count in a published round", index, first.Receipt.SampleCount, first.Result)
+			}
+			if count := len(cluster.listRecords(index, "lung", workstation.OutcomeRefused)); count != 1 {
+				t.Errorf("workstation %d has withheld %d updates, expected 1", index, count)
 			}
 		}
 	})

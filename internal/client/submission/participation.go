@@ -56,12 +56,13 @@ type Participation struct {
 type verifiedRoster struct {
 	digest wire.Digest
 	// content is nil after masking.
-	content  *protocol.Roster
-	position int
-	weight   model.Weight
-	encoding model.Encoding
-	budgets  model.Budgets
-	charges  differential.Charges
+	content          *protocol.Roster
+	position         int
+	weight           model.Weight
+	encoding         model.Encoding
+	budgets          model.Budgets
+	charges          differential.Charges
+	hasFrozenWeights bool
 }
 
 func (roster *verifiedRoster) getBudget() uint64 { return roster.budgets.ComputeBudget(roster.weight) }
@@ -169,7 +170,7 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	encoding := participation.opening.GetEncoding(roster)
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, content: roster, position: position, weight: weight,
-		encoding: encoding, charges: roster.GetCharges(position),
+		encoding: encoding, charges: roster.GetCharges(position), hasFrozenWeights: len(roster.FrozenWeights) > 0,
 		budgets: participation.opening.Manifest.NewBudgets(encoding),
 	}
 	return entry, weight, nil
@@ -238,6 +239,14 @@ func (participation *Participation) GetCharges() differential.Charges {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
 	return participation.roster.charges
+}
+
+// HasFrozenWeights reports that an earlier release of the cohort has fixed the weights. VerifyRoster must have
+// succeeded.
+func (participation *Participation) HasFrozenWeights() bool {
+	participation.mutex.Lock()
+	defer participation.mutex.Unlock()
+	return participation.roster.hasFrozenWeights
 }
 
 // GetBudget returns the largest L2 norm that Mask accepts. VerifyRoster must have succeeded.
