@@ -33,8 +33,8 @@ func (work *participation) recordCountDifference() {
 		work.record.Reason = fmt.Sprintf("weighted by the %d samples of the check-in; the reported %d apply from the "+
 			"next round", work.checkedInCount, latestCount)
 		if work.round.GetPrivacy() == string(membership.PrivacyCohort) {
-			work.record.Reason = fmt.Sprintf("credited with the %d samples of the check-in; the reported %d earn credit "+
-				"from the next round, but the cohort's weights stay", work.checkedInCount, latestCount)
+			work.record.Reason = fmt.Sprintf("credited with the %d samples of the check-in; the reported %d earn "+
+				"credit from the next round, but the cohort's weights stay", work.checkedInCount, latestCount)
 		}
 		work.logger.Warn("the sample count changed", "round", work.record.Round, "checked_in", work.checkedInCount,
 			"reported", latestCount)

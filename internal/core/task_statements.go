@@ -110,8 +110,8 @@ type estimator struct {
 	quorumSince time.Time
 }
 
-// estimate returns quorumBound, the latest time that q of the stated ones certainly reach, and honestBound, the earliest
-// one that is certainly not before that of all honest validators.
+// estimate returns quorumBound, the latest time that q of the stated ones certainly reach, and honestBound, the
+// earliest one that is certainly not before that of all honest validators.
 func (estimator *estimator) estimate(
 	clock *TaskClock, statements []statement,
 ) (quorumBound, honestBound time.Time, isFound bool) {
