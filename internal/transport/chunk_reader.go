@@ -36,6 +36,32 @@ func (receiver *receiver) getIdleTimeout() time.Duration {
 	return timeout
 }
 
+// watchIdleRead closes a reverse connection whose idleTimeout starvation has extended, once the normal timeout has
+// passed and either the starvation has ended or the other direction had to be replaced.
+func (receiver *receiver) watchIdleRead(idleTimeout time.Duration) (stop func()) {
+	normalTimeout := receiver.mesh.config.TimeoutFactor.Scale(reverseIdleTimeout)
+	if idleTimeout <= normalTimeout {
+		return func() {}
+	}
+	replacementCount := receiver.peer.replacementCount.Load()
+	ctx, stop := context.WithCancel(receiver.peer.ctx)
+	go func() {
+		for delay := normalTimeout; ; delay = reverseHeartbeatInterval {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+				return
+			}
+			if !receiver.peer.links[receiver.connection.lane].isStarved() ||
+				receiver.peer.replacementCount.Load() != replacementCount {
+				receiver.connection.Close()
+				return
+			}
+		}
+	}()
+	return stop
+}
+
 func (receiver *receiver) readAnnouncement() (announcement, error) {
 	lane := receiver.connection.lane
 	frame, headerLength, err := receiver.readPrefix(receiver.getIdleTimeout(), func() FrameLimits {

@@ -50,3 +50,28 @@ func startThrottledAnswer(t *testing.T) (gateway, validator *testValidator, link
 	time.Sleep(2 * time.Second)
 	return gateway, validator, link
 }
+
+func TestStarvationDoesNotKeepADeadReverseConnection(t *testing.T) {
+	for _, isStillStarved := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway, validator := startTestValidator(t, 1, nil), startTestValidator(t, 2, nil)
+			gateway.config.IsDialOnly = true
+			gateway.isStarved.Store(true)
+			validator.setPeerAddresses(map[identity.PublicKey]string{gateway.key: ""})
+			link := startRelay(t, validator.address, 0)
+			gateway.setPeerAddresses(map[identity.PublicKey]string{validator.key: link.address})
+			time.Sleep(time.Second)
+			gateway.isStarved.Store(isStillStarved)
+			link.partition()
+			gateway.Send(validator.key, wire.NewMessage(wire.KindPeerStatus, "heartbeat"))
+			time.Sleep(2 * time.Second)
+			link.heal()
+			time.Sleep(2 * reverseIdleTimeout)
+			validator.Send(gateway.key, wire.NewMessage(wire.KindPeerStatus, "heartbeat"))
+			time.Sleep(time.Second)
+			if len(gateway.deliveries) == 0 {
+				t.Errorf("isStillStarved=%t: the gateway has no heartbeat 11s after the outage", isStillStarved)
+			}
+		})
+	}
+}

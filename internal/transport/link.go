@@ -44,6 +44,7 @@ type link struct {
 	lastDialAt    time.Time
 	redialDelay   time.Duration
 	isUnreachable bool
+	hasConnected  bool
 	// sendingWork is charged with all that the link carries. While it is in debt, the peer's requests wait.
 	sendingWork *ratelimit.Work
 	// fetchRequests holds the peer's requests whose answers this link carries.
@@ -75,6 +76,10 @@ func (link *link) run(ctx context.Context) {
 			_ = connection.Close()
 		default:
 			link.stopSender()
+			if link.hasConnected && link.lane == wire.LaneConsensus {
+				link.peer.replacementCount.Add(1)
+			}
+			link.hasConnected = true
 			link.sender = startSender(connection, link, factor.Scale(acknowledgementTimeout)+link.peer.roundTrip.get())
 			link.reportReachability(nil)
 		}

@@ -119,15 +119,17 @@ type Mesh struct {
 type peer struct {
 	// starvedAt is the time of the last heartbeat with IsStarved, or nil.
 	starvedAt atomic.Pointer[time.Time]
-	key       identity.PublicKey
-	address   atomic.Pointer[string]
-	links     [wire.LaneCount]*link
-	limiters  [wire.LaneCount]*inboundLimiter
-	expected  expectedAnswers
-	roundTrip roundTripEstimate
-	ctx       context.Context
-	cancel    context.CancelFunc
-	pacer     *pacing.Peer
+	// replacementCount counts the outgoing connections of the consensus lane after the first.
+	replacementCount atomic.Uint64
+	key              identity.PublicKey
+	address          atomic.Pointer[string]
+	links            [wire.LaneCount]*link
+	limiters         [wire.LaneCount]*inboundLimiter
+	expected         expectedAnswers
+	roundTrip        roundTripEstimate
+	ctx              context.Context
+	cancel           context.CancelFunc
+	pacer            *pacing.Peer
 	// isLocal is fixed at the start.
 	isLocal bool
 	// memberQuota is -1 unless the peer is a gateway of a member.

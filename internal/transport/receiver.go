@@ -78,7 +78,10 @@ func (receiver *receiver) readPrefix(
 ) (frame Frame, headerLength int, err error) {
 	connection := receiver.connection
 	connection.SetReadTimeout(idleTimeout)
+	stopWatch := receiver.watchIdleRead(idleTimeout)
+	defer stopWatch()
 	return connection.Reader.readPrefix(func() FrameLimits {
+		stopWatch()
 		connection.SetReadTimeout(StallTimeout)
 		return getLimits()
 	})
