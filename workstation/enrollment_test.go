@@ -3,6 +3,7 @@ package workstation
 import (
 	"context"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -47,4 +48,22 @@ func editOpening(edit func(*protocol.Response)) behavior {
 		response.Enrollment = new(*response.Enrollment)
 		edit(response)
 	}), protocol.GetOpening)
+}
+
+func TestOnlyReachableValidatorIsAskedAgainAfterItsRefusal(t *testing.T) {
+	runSimulated(t, "enrolled after the start", func(t *testing.T) {
+		cluster := newCluster(t, 4, 1)
+		order := cluster.listOrder()
+		cluster.setBehavior(beDead, order[:3]...)
+		cluster.setBehavior(restrictTo(refuseWith(protocol.RefusalInvalid), protocol.GetOpening), order[3])
+		time.AfterFunc(time.Minute, func() { cluster.setBehavior(nil, order[3]) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+15*time.Second)
+		defer cancel()
+		if _, err := cluster.newClient(0, Config{}).WaitForRound(ctx, 1); err != nil {
+			t.Error(err)
+		}
+		if count := len(cluster.listReceivers(protocol.GetOpening)); count > 60 {
+			t.Errorf("the validators have got %d requests in a minute, expected a backoff", count)
+		}
+	})
 }

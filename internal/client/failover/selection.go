@@ -131,7 +131,9 @@ func (operation *Operation) listRemoteCandidates(topology Topology) []*candidate
 	order := topology.ListRemoteGateways(operation.request.Round, config.Hospital)
 	preferFastLinks(order, operation.request.hospitals)
 	for _, gateway := range SpreadOrder(order, operation.request.Spread, operation.request.Position) {
-		if !operation.hasRefused[gateway.Key] {
+		// A refused read can succeed later, as after an enrollment, and no other validator may be reachable.
+		isAskedAgain := operation.isInOutage && operation.request.IsSmallRead
+		if !operation.hasRefused[gateway.Key] || isAskedAgain {
 			candidates = append(candidates, operation.getCandidate(gateway))
 		}
 	}
@@ -259,7 +261,7 @@ func (operation *Operation) recordProbe(gateway Gateway, verdict Verdict, durati
 	// The gateway stays ready until it is used. Probing it again after each failed attempt would amplify an overload.
 	probed.state = candidateReady
 	probed.probeDuration = duration
-	if operation.isInOutage && !probed.isLocal {
+	if operation.isInOutage && !probed.isLocal && !operation.hasRefused[gateway.Key] {
 		operation.endOutage()
 	}
 }
