@@ -65,6 +65,9 @@ func (agent *agent) updateAdvanceRun(ctx context.Context, task *workstation.Task
 	}
 	agent.dropOutdatedUpdate(ctx, task)
 	isRunnable := refusal == nil && !task.IsPaused() && task.GetTaskNumber() != 0 && task.GetTrainingTime() > 0
+	if !isRunnable {
+		agent.slots.withdraw(agent.Study)
+	}
 	if agent.advance != nil || agent.held != nil || !isRunnable {
 		return
 	}
@@ -89,10 +92,11 @@ func (agent *agent) trainInAdvance(ctx context.Context, run *advanceRun, isLast 
 	offered.deadline = run.task.GetDueTime()
 	offered.isLast = isLast
 	offered.uploadDeadline = &atomic.Pointer[time.Time]{}
-	_, release, err := agent.reserveTrainer(ctx, run.task)
-	defer release()
-	if err != nil {
+	if _, err := agent.trainer.waitUntilAvailable(ctx); err != nil {
 		return nil, err
+	}
+	if agent.slots.isNeededBy(run.task) {
+		offered.slotRequest = &slotRequest{agent.slots, run.task}
 	}
 	run.hasStartedTrainer = true
 	agent.logger.Info("training", "task", offered.round, "deadline", offered.deadline.Truncate(time.Second))
@@ -131,7 +135,7 @@ func (work *participation) takeAdvanceResult() error {
 		return work.adoptSampleCount(work.advanceResult)
 	case isOutcome:
 		return work.newFailure(workstation.OutcomeRefused, run.err.Error())
-	case !run.hasStartedTrainer || errors.Is(run.err, errTaskNotRequested):
+	case !run.hasStartedTrainer || errors.Is(run.err, errTaskNotRequested) || errors.Is(run.err, errNoSlot):
 		return work.newFailure(OutcomeAbsent, run.err.Error())
 	case errors.Is(run.err, errRoundEnded):
 		return fmt.Errorf("%w before the trainer returned a model; stop training at the task's deadline, or propose "+

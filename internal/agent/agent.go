@@ -55,7 +55,7 @@ type agent struct {
 	held *heldUpdate
 	// advance is nil unless a task with a training time waits for its round, or that round is in progress.
 	advance    *advanceRun
-	slots      trainerSlots
+	slots      *trainerSlots
 	studyState string
 	// reporters holds the failure reports in progress.
 	reporters sync.WaitGroup
@@ -212,6 +212,7 @@ func (agent *agent) waitAfterTaskFailure(ctx context.Context, err error) error {
 	if refusal, isRefusal := errors.AsType[*workstation.OutcomeError](err); isRefusal {
 		agent.recordStudyState(stateRefusedPrefix + refusal.Reason)
 		agent.stopAdvanceRun(err)
+		agent.slots.withdraw(agent.Study)
 	}
 	return agent.waitAfterRefusal(ctx, err)
 }

@@ -59,6 +59,14 @@ func (trainer *commandTrainer) removeFiles() {
 func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []byte, err error) {
 	// The previous run ends beside this round's check-in. Until then it may hold the GPU and write its output.
 	trainer.cleanup.Wait()
+	if request := task.slotRequest; request != nil {
+		task.deadline, err = request.acquire(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer request.slots.release()
+		defer trainer.waitUntilIdle()
+	}
 	// Each run has its own paths, because the command of a killed agent may still write to its own.
 	runDirectory, err := os.MkdirTemp(trainer.directory.getExchangePath(), "run-")
 	if err != nil {

@@ -59,9 +59,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	var slots trainerSlots
+	var slots *trainerSlots
 	if len(studies) > configuration.MaxRunningTrainers {
-		slots = make(trainerSlots, configuration.MaxRunningTrainers)
+		slots = newTrainerSlots(configuration.MaxRunningTrainers)
 	}
 	var agents []*agent
 	for _, study := range studies {
@@ -100,6 +100,7 @@ func (agent *agent) serveStudy(ctx context.Context) (err error) {
 		return err
 	}
 	defer agent.trainer.close()
+	defer agent.slots.withdraw(agent.Study)
 	agent.loadHeldUpdate()
 	defer agent.saveHeldUpdate()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {

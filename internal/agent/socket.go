@@ -10,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -29,6 +31,11 @@ type assignment struct {
 	// failure is the error that the trainer has reported in place of trained.
 	failure                error
 	isWithheld, isAnswered bool
+	// needsSlot keeps the task from being fetched.
+	needsSlot bool
+	// watcherCount counts the requests that wait for the task's end. wasWatched reports one since the last fetch.
+	watcherCount int
+	wasWatched   bool
 }
 
 // socketTrainer serves a trainer over HTTP on a Unix socket.
@@ -142,12 +149,19 @@ func (trainer *socketTrainer) waitUntilAvailable(ctx context.Context) (hasReturn
 }
 
 func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []byte, err error) {
-	offered := &assignment{task: task, offerState: &offerState{number: task.round}}
+	offered := &assignment{task: task, offerState: &offerState{number: task.round}, needsSlot: task.slotRequest != nil}
 	trainer.changeState(func() {
 		trainer.assignment, trainer.offeredRound = offered, task.round
 		trainer.addOffer(offered.offerState)
 	})
+	slotContext, stopHolding := context.WithCancel(ctx)
+	var holder errgroup.Group
+	if task.slotRequest != nil {
+		holder.Go(func() error { return trainer.holdSlotWhilePresent(slotContext, offered) })
+	}
 	err = trainer.waitUntil(ctx, func() bool { return offered.isAnswered })
+	stopHolding()
+	slotErr := holder.Wait()
 	trainer.changeState(func() {
 		switch {
 		case err == nil || offered.offerState.isFetched:
@@ -155,7 +169,7 @@ func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []b
 		case offered.isWithheld:
 			err = errTaskWithheld
 		default:
-			err = errTaskNotRequested
+			err = cmp.Or(slotErr, errTaskNotRequested)
 		}
 		trained, offered.trained, offered.isAnswered = offered.trained, nil, true
 		trainer.assignment, trainer.wasFetched = nil, offered.offerState.isFetched

@@ -47,10 +47,11 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 	})
 	err = trainer.waitUntil(request.Context(), func() bool {
 		offered := trainer.assignment
-		if offered == nil || offered.isAnswered || offered.round <= afterRound {
+		if offered == nil || offered.isAnswered || offered.needsSlot || offered.round <= afterRound {
 			return false
 		}
 		fetched, offered.offerState.isFetched = offered.task, true
+		offered.wasWatched = false
 		trainer.timer.startRun(offered.task)
 		return true
 	})
@@ -89,6 +90,15 @@ func (trainer *socketTrainer) serveEvaluatedModel(writer http.ResponseWriter, re
 
 // serveEnd waits until the agent no longer expects an update for the round, so that the trainer can stop its run.
 func (trainer *socketTrainer) serveEnd(writer http.ResponseWriter, request *http.Request) {
+	watched := &assignment{}
+	trainer.changeState(func() {
+		if offered := trainer.assignment; offered != nil && fmt.Sprint(offered.round) == request.PathValue("round") {
+			watched = offered
+		}
+		watched.watcherCount++
+		watched.wasWatched = true
+	})
+	defer trainer.changeState(func() { watched.watcherCount-- })
 	trainer.respondWhen(writer, request, request.PathValue("round"), func(round uint64) bool {
 		return trainer.assignment == nil || trainer.assignment.round != round
 	})

@@ -26,6 +26,8 @@ type task struct {
 	isLast bool
 	// studyFields is the result of listStudyFields.
 	studyFields []taskField
+	// slotRequest, if not nil, precedes the run and replaces deadline.
+	slotRequest *slotRequest
 	// uploadDeadline holds the end of uploads, as one validator states it, once the roster is sealed.
 	uploadDeadline *atomic.Pointer[time.Time]
 }

@@ -2,37 +2,115 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"tavora.example/fedledger/workstation"
 )
 
-// trainerSlots has one element for each running trainer, which wait in the order of their arrival. Nil is no limit.
-type trainerSlots chan struct{}
+// nextTaskAllowance is for how long after its due time a study is expected to need a slot again.
+const nextTaskAllowance = time.Minute
+
+var errNoSlot = errors.New("while the trainers of other studies ran")
+
+// trainerSlots limits the running trainers, which wait in the order of their arrival. Nil is no limit.
+type trainerSlots struct {
+	// running has one element for each.
+	running chan struct{}
+
+	mutex sync.Mutex
+	// contenders holds, for each study with a training time, until when it is expected to compete for a slot.
+	contenders map[string]time.Time
+}
+
+func newTrainerSlots(count int) *trainerSlots {
+	return &trainerSlots{running: make(chan struct{}, count), contenders: map[string]time.Time{}}
+}
+
+// isNeededBy is false for statistics. They need no GPU, and their one round would miss each workstation that trains at
+// that time.
+func (slots *trainerSlots) isNeededBy(source *workstation.Task) bool {
+	return slots != nil && (source.GetQuery() == nil || source.GetEvaluatedModelDigest() != "")
+}
+
+// acquire returns once the caller has a slot. hasWaited reports that none was free.
+func (slots *trainerSlots) acquire(ctx context.Context) (hasWaited bool, err error) {
+	select {
+	case slots.running <- struct{}{}:
+		return false, nil
+	default:
+	}
+	select {
+	case slots.running <- struct{}{}:
+		return true, nil
+	case <-ctx.Done():
+		return false, fmt.Errorf("%w %w; config.toml has max_running_trainers=%d",
+			context.Cause(ctx), errNoSlot, cap(slots.running))
+	}
+}
+
+func (slots *trainerSlots) release() { <-slots.running }
+
+// acquireShare is acquire for a task with a training time. It returns the task's due time, or the end of the study's
+// share of its training time if that is earlier, because a trainer may use all the time that it gets.
+func (slots *trainerSlots) acquireShare(ctx context.Context, source *workstation.Task) (deadline time.Time, err error) {
+	slots.mutex.Lock()
+	slots.contenders[source.GetStudy()] = source.GetDueTime().Add(nextTaskAllowance)
+	slots.mutex.Unlock()
+	if _, err := slots.acquire(ctx); err != nil {
+		return time.Time{}, err
+	}
+	slots.mutex.Lock()
+	defer slots.mutex.Unlock()
+	now := time.Now()
+	contenderCount := 0
+	for _, until := range slots.contenders {
+		if until.After(now) {
+			contenderCount++
+		}
+	}
+	turnCount := max(1, (contenderCount+cap(slots.running)-1)/cap(slots.running))
+	share := source.GetTrainingTime() / time.Duration(turnCount)
+	return now.Add(min(share, source.GetDueTime().Sub(now))), nil
+}
+
+// withdraw ends the share of a study that has no task to train.
+func (slots *trainerSlots) withdraw(study string) {
+	if slots != nil {
+		slots.mutex.Lock()
+		defer slots.mutex.Unlock()
+		delete(slots.contenders, study)
+	}
+}
 
 // reserveTrainer waits until the trainer is available and may run source. The caller must call release at least once.
 func (agent *agent) reserveTrainer(
 	ctx context.Context, source *workstation.Task,
 ) (hasReturned bool, release func(), err error) {
 	hasReturned, err = agent.trainer.waitUntilAvailable(ctx)
-	// Statistics need no GPU, and their one round would miss each workstation that trains at that time.
-	if err != nil || agent.slots == nil || source.GetQuery() != nil && source.GetEvaluatedModelDigest() == "" {
+	if err != nil || !agent.slots.isNeededBy(source) {
 		return hasReturned, func() {}, err
 	}
-	select {
-	case agent.slots <- struct{}{}:
-	default:
-		hasReturned = true // The roster may be sealed during the wait.
-		select {
-		case agent.slots <- struct{}{}:
-		case <-ctx.Done():
-			return false, func() {}, fmt.Errorf("%w while the trainers of other studies ran; config.toml has "+
-				"max_running_trainers=%d", context.Cause(ctx), cap(agent.slots))
-		}
+	hasWaited, err := agent.slots.acquire(ctx)
+	if err != nil {
+		return false, func() {}, err
 	}
-	return hasReturned, sync.OnceFunc(func() {
+	// The roster may be sealed during the wait.
+	return hasReturned || hasWaited, sync.OnceFunc(func() {
 		agent.trainer.waitUntilIdle()
-		<-agent.slots
+		agent.slots.release()
 	}), nil
+}
+
+// slotRequest lets a trainer take its slot only once it is ready to run.
+type slotRequest struct {
+	slots  *trainerSlots
+	source *workstation.Task
+}
+
+// acquire returns the deadline of the run. Unless it fails, the caller must release the slot.
+func (request *slotRequest) acquire(ctx context.Context) (deadline time.Time, err error) {
+	return request.slots.acquireShare(ctx, request.source)
 }
