@@ -71,6 +71,8 @@ type roleManager struct {
 	endedStripes *aggregator.StripeServer
 	departure    departureDetector
 	demand       demandTracker
+	// hasCreatedTimer is false before the first phase of this process.
+	hasCreatedTimer bool
 }
 
 // startRoles takes up the roles of the current round, if this node is one of its validators.
@@ -149,6 +151,10 @@ func (manager *roleManager) enterPhase() {
 	roles.phase = state.Phase
 	roles.timer = deadline.NewTimer(manager.Host, manager.Store, manager.ledger, manager.peers, state)
 	roles.timer.RestoreAge(manager.openedAt)
+	if !manager.hasCreatedTimer && state.Height > 0 {
+		roles.timer.RecordRestart()
+	}
+	manager.hasCreatedTimer = true
 	roles.timer.Self = roles.self
 	roles.timer.TaskDueAt, _ = manager.taskClock.GetOwnTime(state.Study.GetID())
 	roles.timer.ListAwaitedStudies = manager.demand.listAwaitedStudies

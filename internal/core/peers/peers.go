@@ -144,9 +144,6 @@ func (table *Table) GetLastService(peer identity.PublicKey, now time.Time) (serv
 	return last.servedAt, now.Sub(cmp.Or(last.servedAt, table.createdAt)) - (table.excusedTime - last.excusedTime)
 }
 
-// GetAge returns the time since the start of this process.
-func (table *Table) GetAge() time.Duration { return table.host.Now().Sub(table.createdAt) }
-
 // Forget drops the status of peer.
 func (table *Table) Forget(peer identity.PublicKey) { delete(table.records, peer) }
 

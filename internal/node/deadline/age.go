@@ -34,6 +34,10 @@ func (timer *Timer) RestoreAge(openedAt time.Time) {
 	}
 }
 
+// RecordRestart shortens the intervals between saves. The process may be one of many that each run for less than
+// minSaveInterval, and so have left no record.
+func (timer *Timer) RecordRestart() { timer.saveInterval = minSaveIntervalAfterRestart }
+
 // GetAge returns the time since the round opened, without the downtime of this validator.
 func (timer *Timer) GetAge() time.Duration { return timer.host.Now().Sub(timer.openedAt) }
 

@@ -103,14 +103,9 @@ type Timer struct {
 
 // NewTimer returns the timer of the current phase of state.
 func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.Table, state *round.State) *Timer {
-	// A process that has just started may be one of many that each run for less than minSaveInterval.
-	saveInterval := minSaveInterval
-	if table.GetAge() < table.GetContactTimeout() {
-		saveInterval = minSaveIntervalAfterRestart
-	}
 	return &Timer{
 		host: host, store: records, ledger: ledger, peers: table, state: state,
-		phase: state.Phase, createdAt: host.Now(), updatedAt: host.Now(), saveInterval: saveInterval,
+		phase: state.Phase, createdAt: host.Now(), updatedAt: host.Now(), saveInterval: minSaveInterval,
 		ageSavedAt: host.Now(),
 		bounds:     state.GetDrainBounds().WithSplitCount(state.Roster.GetSplitCount()),
 		wasBusy:    map[identity.GatewayIndex]bool{},
