@@ -79,7 +79,7 @@ func (roles *roles) update() {
 	roles.outbox.update()
 	_, deadline := roles.timer.GetWindow()
 	if remaining := deadline.Sub(roles.light.Host.Now()); remaining > 0 {
-		roles.light.updates.Request(min(remaining, tickInterval))
+		roles.light.updates.Request(remaining)
 	}
 }
 

@@ -235,9 +235,8 @@ func (manager *roleManager) updateGateway(canStart bool) {
 	if roles.phase == protocol.PhaseSubmit && roles.timer.IsDue() && roles.gateway.IsBusy() {
 		roles.forwarder.Stop()
 	}
-	_, deadline := roles.timer.GetWindow()
-	if remaining := deadline.Sub(manager.Host.Now()); !roles.timer.IsDue() && remaining > 0 {
-		manager.requestUpdate(min(remaining, tickInterval))
+	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(manager.Host.Now()) {
+		manager.requestUpdate(deadline.Sub(manager.Host.Now()))
 	}
 }
 
