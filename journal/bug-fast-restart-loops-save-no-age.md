@@ -4,6 +4,5 @@
 - **Symptom.** If more than f validators restarted every 0.9 s, a round without a check-in or with too few workstations never ended.
 - **Cause.** A timer saved its age and its time limit only after 1 s, so such a process saved nothing.
 - **Fix.** The first timer of a process that finds blocks saves after 0.2 s.
-- **Failed attempt.** Doing so in the first 5 s of any process also added writes to a new ledger. That changed the order of events in `simulation.TestQueuedBatchesAllGoThroughRelays`, whose count of batches depends on it.
 - **Cost.** A few more synced writes after a start. A process that lives for less than its tick of 0.25 s still saves nothing.
 - **Test.** `deadline.TestRestartsWithinASecondDoNotProlongARound` expected the failure at 0.9 s. It now also requires the end at 0.4 s.

@@ -39,3 +39,4 @@ All were judged by argument, and only the last was built.
 `fedledger-simulate --studies --max-training-time 3h` draws training times from a minute upward. Workstations train until the stated time or beyond it,
 and check-in must last `check_in_timeout` longer than both that time and the study's setting whenever one is missing.
 Two failures of the first sweeps were errors of that check: a time that had already passed, and a workstation that had checked in before it trained again.
+With hours, the limit on events failed, because each tick cancels a timer for the deadline and the simulator counted all of them at that moment. It no longer counts canceled timers.

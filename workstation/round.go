@@ -88,8 +88,8 @@ func (round *Round) GetSchedule() (submitTimeout, roundPeriod time.Duration) {
 func (round *Round) GetPeriodEnd() time.Time { return round.periodEnd }
 
 // GetCheckInTimeout returns how long check-in stays open after the round's first finalized check-in.
-func (round *Round) GetCheckInTimeout() time.Duration {
-	return time.Duration(round.opening.Settings.CheckInTimeout)
+func (task *Task) GetCheckInTimeout() time.Duration {
+	return time.Duration(task.opening.Settings.CheckInTimeout)
 }
 
 // GetCutoffLead returns how long before the end of uploads an update should be submitted, so that it can cross the

@@ -92,6 +92,8 @@ func (agent *agent) trainInAdvance(ctx context.Context, run *advanceRun, isLast 
 	offered.deadline = run.task.GetDueTime()
 	offered.isLast = isLast
 	offered.uploadDeadline = &atomic.Pointer[time.Time]{}
+	offered.uploadDeadline.Store(new(offered.deadline.Add(run.task.GetCheckInTimeout())))
+	offered.isInAdvance = true
 	if _, err := agent.trainer.waitUntilAvailable(ctx); err != nil {
 		return nil, err
 	}
@@ -135,7 +137,8 @@ func (work *participation) takeAdvanceResult() error {
 		return work.adoptSampleCount(work.advanceResult)
 	case isOutcome:
 		return work.newFailure(workstation.OutcomeRefused, run.err.Error())
-	case !run.hasStartedTrainer || errors.Is(run.err, errTaskNotRequested) || errors.Is(run.err, errNoSlot):
+	case !run.hasStartedTrainer, errors.Is(run.err, errTaskNotRequested), errors.Is(run.err, errTaskWithheld),
+		errors.Is(run.err, errNoSlot):
 		return work.newFailure(OutcomeAbsent, run.err.Error())
 	case errors.Is(run.err, errRoundEnded):
 		return fmt.Errorf("%w before the trainer returned a model; stop training at the task's deadline, or propose "+

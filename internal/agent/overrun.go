@@ -48,10 +48,13 @@ type runTimer struct {
 	durations [2]time.Duration
 	// wasLate reports that the last model came after the end of its task.
 	wasLate bool
+	// hasFinishedRun is false before the first model. isInAdvance is that of the task in progress.
+	hasFinishedRun, isInAdvance bool
 }
 
 func (timer *runTimer) startRun(task task) {
 	timer.round = task.round
+	timer.isInAdvance = task.isInAdvance
 	timer.startedAt = time.Now()
 	timer.deadline = task.deadline.Truncate(time.Second) // The trainer gets whole seconds.
 }
@@ -66,6 +69,11 @@ func (timer *runTimer) finishRun(round uint64, isLate bool) {
 	}
 	timer.round = 0
 	timer.durations = [2]time.Duration{timer.durations[1], duration}
+	// A run in advance can start at any time, and a lag then shrinks only by the spare part of each training time.
+	if timer.isInAdvance && !timer.hasFinishedRun {
+		timer.durations[0] = duration
+	}
+	timer.hasFinishedRun = true
 	timer.wasLate = isLate
 }
 

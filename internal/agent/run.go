@@ -39,6 +39,7 @@ type Options struct {
 }
 
 // Run takes part in rounds until ctx ends, options.LastRound has ended or all studies have, and then returns nil.
+// A standby gateway keeps it running after the studies.
 func Run(ctx context.Context, options Options) error {
 	options.isDirectoryOwner = true
 	configuration, err := options.Directory.LoadConfig()
@@ -78,7 +79,11 @@ func Run(ctx context.Context, options Options) error {
 	for _, agent := range agents {
 		group.Go(func() error { return agent.serveStudy(groupContext) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	waitWhileStandbyRuns(ctx, options, shared.Logger)
+	return nil
 }
 
 // serveStudy returns nil once ctx or the study has ended.

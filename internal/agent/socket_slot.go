@@ -32,7 +32,8 @@ func (trainer *socketTrainer) holdSlotWhilePresent(ctx context.Context, offered 
 
 // isPresent needs the mutex. A trainer that has fetched the task and never waits for its end may still be running.
 func (trainer *socketTrainer) isPresent(offered *assignment) bool {
-	return trainer.waitingCount > 0 || offered.watcherCount > 0 || offered.offerState.isFetched && !offered.wasWatched
+	isWaiting := trainer.waitingCount > 0 && !offered.isWithheld
+	return isWaiting || offered.watcherCount > 0 || offered.offerState.isFetched && !offered.wasWatched
 }
 
 // waitForExit returns once ctx has ended, or the trainer has been absent for exitTimeout. It then sets needsSlot.

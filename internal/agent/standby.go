@@ -27,6 +27,20 @@ func (directory Directory) GetStandbyDirectory() string {
 	return filepath.Join(string(directory), "standby")
 }
 
+func (directory Directory) hasStandby() bool {
+	_, err := os.Stat(filepath.Join(directory.GetStandbyDirectory(), "genesis.json"))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// waitWhileStandbyRuns follows the end of all studies. The standby also serves the hospital's other workstations, so
+// only Options.LastRound ends it.
+func waitWhileStandbyRuns(ctx context.Context, options Options, logger *slog.Logger) {
+	if options.LastRound == 0 && ctx.Err() == nil && options.Directory.hasStandby() {
+		logger.Info("all studies have ended; the agent keeps running for the standby gateway")
+		waitForCondition(ctx, func() bool { return !options.Directory.hasStandby() })
+	}
+}
+
 // startStandbySupervisor returns a function that ends the standby gateway and waits for that.
 func startStandbySupervisor(ctx context.Context, options Options, logger *slog.Logger) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -42,10 +56,7 @@ func startStandbySupervisor(ctx context.Context, options Options, logger *slog.L
 // and the configuration. It is a process of its own, so that neither its failure nor its heap affects a round.
 func superviseStandby(ctx context.Context, options Options, logger *slog.Logger) {
 	directory := options.Directory.GetStandbyDirectory()
-	isSetUp := func() bool {
-		_, err := os.Stat(filepath.Join(directory, "genesis.json"))
-		return !errors.Is(err, fs.ErrNotExist)
-	}
+	isSetUp := options.Directory.hasStandby
 	for delay := standbyPollInterval; waitForCondition(ctx, isSetUp); delay = min(2*delay, maxStandbyRestartDelay) {
 		startedAt := time.Now()
 		logger.Info("starting the standby gateway", "directory", directory)

@@ -28,8 +28,10 @@ type task struct {
 	studyFields []taskField
 	// slotRequest, if not nil, precedes the run and replaces deadline.
 	slotRequest *slotRequest
-	// uploadDeadline holds the end of uploads, as one validator states it, once the roster is sealed.
+	// uploadDeadline holds the end of uploads, as one validator states it, once the roster is sealed. If
+	// isInAdvance, it holds the earliest end of check-in.
 	uploadDeadline *atomic.Pointer[time.Time]
+	isInAdvance    bool
 }
 
 // trainer turns a global model into a trained one. The agent calls it from one goroutine.

@@ -28,7 +28,9 @@ func (host *Host) Now() time.Time { return host.StartTime.Add(host.Clock.Elapsed
 func (host *Host) After(delay time.Duration, callback func()) (cancel func()) {
 	isCanceled := false
 	host.PostEvent(delay, func() {
-		if !isCanceled {
+		if isCanceled {
+			host.Clock.EventCount-- // A real host has removed the timer, so it is no work.
+		} else {
 			callback()
 		}
 	})
