@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [One due time for a task](task-due-time.md) | |
 | [Sealing and delivering batches](sealing-rule.md) | |
 | [Relays for slow links](relays.md) | |
 | [The close bound and cumulative batches](close-bound.md) | |
@@ -218,6 +219,19 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A CPU spike kept a dead reverse connection for 27 s](bug-starvation-keeps-a-dead-reverse-connection.md) | |
+| [A standby stopped when its workstation's studies ended](bug-standby-ends-with-the-studies.md) | |
+| [Restarts ended check-in before `task.deadline`](bug-restarts-shorten-the-training-time.md) | |
+| [A record after `--last-round` delayed the agent's exit](bug-record-after-the-last-round-delays-the-exit.md) | |
+| [A trainer got the outcome of another update](bug-outcome-of-another-update.md) | |
+| [An agent that started before its enrollment stayed idle](bug-only-reachable-validator-is-not-asked-again.md) | |
+| [One study took the training time of another](bug-one-study-takes-the-training-time.md) | |
+| [A late trainer's reason named the roster](bug-late-trainer-blames-the-roster.md) | |
+| [Partly open: a trainer that started late in a task lost many rounds](bug-late-start-costs-many-rounds.md) | |
+| [A gateway that learned late of a task stated a late deadline](bug-late-gateway-states-a-late-deadline.md) | |
+| [Restarts within a second kept a round open](bug-fast-restart-loops-save-no-age.md) | |
+| [A socket trainer that had exited blocked the other studies](bug-exited-trainer-holds-a-slot.md) | |
+| [A cohort froze the sample counts of `config.toml` as its weights](bug-cohort-freezes-configured-counts.md) | |
 | [The agent ran other code than `tar` showed in the approved archive](bug-archive-differed-from-its-review.md) | |
 | [Some figures were neither exact nor had an interval](bug-figures-without-their-interval.md) | |
 | [A suppressed cell of an exact query can be recovered (open)](bug-suppressed-cells-can-be-recovered.md) | |
