@@ -10,6 +10,9 @@ import (
 // firstCountingProtocol is the first protocol version whose contributions state their clipping and their weight.
 const firstCountingProtocol = 5
 
+// firstMeasuringProtocol is the first protocol version that also repeats a round without clipping.
+const firstMeasuringProtocol = 6
+
 // adjustments describes the contributions of a round that do not enter its mean as in plain federated averaging.
 type adjustments struct {
 	// WeightCap is that of the roster.
@@ -36,9 +39,16 @@ func (state *ledgerState) checkAdjustments(result *auditlog.RoundResult) error {
 		return fmt.Errorf("round %d states %v contributions that are clipped, weight-capped and weight-raised, "+
 			"but has %v", result.Round, stated, actual)
 	}
-	if result.IsRepeated && (result.Outcome != auditlog.OutcomeAborted || result.ClippedCount < 2) {
+	minClippedCount := 0
+	if state.RoundProtocol < firstMeasuringProtocol {
+		minClippedCount = 2
+	}
+	if result.IsRepeated && (result.Outcome != auditlog.OutcomeAborted || result.ClippedCount < minClippedCount) {
 		return fmt.Errorf("round %d is repeated with outcome %q and %d clipped contributions, expected %q and at "+
-			"least 2", result.Round, result.Outcome, result.ClippedCount, auditlog.OutcomeAborted)
+			"least %d", result.Round, result.Outcome, result.ClippedCount, auditlog.OutcomeAborted, minClippedCount)
+	}
+	if result.IsInexact && !result.IsModelApplied {
+		return fmt.Errorf("round %d has inexact=true and model_applied=false, expected an applied round", result.Round)
 	}
 	return nil
 }

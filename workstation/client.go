@@ -432,7 +432,7 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 		ContributionCount: entry.ContributionCount, DropoutCount: entry.DropoutCount, SampleCount: entry.SampleCount,
 		ModelDigest: entry.ModelDigest.String(), IsModelApplied: entry.IsModelApplied,
 		IsFailed: entry.Outcome == auditlog.OutcomeFailed, IsInvestigated: entry.IsInvestigated,
-		IsRepeated: entry.IsRepeated, ClippedCount: entry.ClippedCount,
+		IsRepeated: entry.IsRepeated, IsInexact: entry.IsInexact, ClippedCount: entry.ClippedCount,
 		WeightCappedCount: entry.WeightCappedCount, WeightRaisedCount: entry.WeightRaisedCount,
 
 		NormLimit: entry.NormLimit.GetValue(), AggregateNorm: entry.AggregateNorm, NormBudget: entry.NormBudget,

@@ -2,7 +2,9 @@ package workstation
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"path/filepath"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -65,6 +67,13 @@ func GenerateKey() (*Key, error) {
 // NewKeyFromSeed returns the key that RFC 8032 derives from the secret seed.
 func NewKeyFromSeed(seed [ed25519.SeedSize]byte) *Key {
 	return &Key{private: identity.NewKeyFromSeed(seed)}
+}
+
+// DeriveSecret returns a symmetric key for the purpose label. It reveals nothing of key.
+func (key *Key) DeriveSecret(label string) [sha256.Size]byte {
+	mac := hmac.New(sha256.New, key.private.GetEd25519().Seed())
+	mac.Write([]byte("fedledger/derived-secret/" + label))
+	return [sha256.Size]byte(mac.Sum(nil))
 }
 
 // LoadKey reads the file identity.key in keyDirectory.

@@ -34,7 +34,7 @@ type Clipping struct {
 	StatisticsFactor float64 `json:"statistics_factor"`
 	// TensorFactors has each factor below 1, by the tensor's name.
 	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
-	// UnresolvedTensors names the F64 tensors with a changed value whose rounding error may exceed 1% of it.
+	// UnresolvedTensors names the tensors whose measured error can cause Result.IsInexact.
 	UnresolvedTensors []string `json:"unresolved_tensors,omitempty"`
 }
 
@@ -72,9 +72,13 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 		clipping.Norm, clipping.Factor, clipping.StatisticsFactor, clipping.TensorFactors, clipping.UnresolvedTensors,
 	}
 	update.normLevels = clipping.Levels
+	update.tensorFormats = clipping.Formats
 	update.masked.IsClipped = clipping.IsClipped()
 	return update, nil
 }
+
+// CanBeRepeated reports whether the round has adaptive limits, and so can end with Result.IsRepeated.
+func (round *Round) CanBeRepeated() bool { return round.opening.Settings.HasAdaptiveLimits() }
 
 // SetProvenance states what the update of a later Mask signs for the log: the digest of the study's trainer if that
 // hasRunTrainer, and a public label of the training data, which may be empty.
@@ -94,7 +98,7 @@ func (round *Round) SetProvenance(hasRunTrainer bool, dataVersion string) error 
 // Mask divides each tensor's differences by its limit, and clips the whole to an L2 norm of 1.
 func (round *Round) ListNormLimits(global []byte) (map[string]float64, error) {
 	opening := round.opening
-	return opening.Manifest.ListNormLimits(global, opening.Settings.GetEncoding(opening.NormLevels, 0))
+	return opening.Manifest.ListNormLimits(global, opening.GetOpenEncoding(0))
 }
 
 // MaskEncoded is Mask for an update that is already encoded. It needs no model and clips nothing. fill

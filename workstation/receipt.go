@@ -20,11 +20,13 @@ type Result struct {
 	IsPublished bool `json:"published"`
 	// IsFailed reports a round that could not finish. Unlike after an abort, its aggregate may be known.
 	IsFailed bool `json:"failed,omitempty"`
-	// IsRepeated reports an abort for norm limits that were too small. The next round has the same model and larger
-	// limits, so mask the same trained file in it.
+	// IsRepeated reports an abort for limits or digits that did not fit the updates. The next round has the same model,
+	// so mask the same trained file in it.
 	IsRepeated bool `json:"repeated,omitempty"`
+	// IsInexact reports an applied round whose rounding error may exceed the bounds of docs/models.md.
+	IsInexact bool `json:"inexact,omitempty"`
 	// These count the credited updates that were scaled down, and those whose weight is below or above their sample
-	// count. With none, the model has moved by the plain weighted mean.
+	// count. With none and without IsInexact, the model has moved by the plain weighted mean.
 	ClippedCount      int `json:"clipped_count,omitempty"`
 	WeightCappedCount int `json:"weight_capped_count,omitempty"`
 	WeightRaisedCount int `json:"weight_raised_count,omitempty"`

@@ -100,7 +100,7 @@ func (download *remoteDownload) applySteps(ctx context.Context, attempt *attempt
 	download.mutex.Unlock()
 	manifest := &download.opening.Manifest
 	for index, step := range steps {
-		sizeBytes := field.ElementSize * manifest.GetUpdateLength(step.Encoding.Metrics)
+		sizeBytes := field.ElementSize * manifest.GetEncodedLength(step.Encoding)
 		aggregate, err := download.fetchArtifact(ctx, attempt, step.Aggregate, sizeBytes, true)
 		if err != nil {
 			return nil, err

@@ -27,10 +27,11 @@ const maxCountersignCount = 2 * membership.MaxBatchSize
 
 // Update is a masked update. Until Release it holds 4 bytes for each parameter, or 12 with two mask layers.
 type Update struct {
-	round      *Round
-	masked     *submission.Update
-	clipping   *Clipping
-	normLevels model.NormLevels
+	round         *Round
+	masked        *submission.Update
+	clipping      *Clipping
+	normLevels    model.NormLevels
+	tensorFormats model.TensorFormats
 	// hasCountersigned is false as long as no batch can credit the update.
 	hasCountersigned atomic.Bool
 	receipt          atomic.Pointer[Receipt]
@@ -199,6 +200,7 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*proto
 	// The norm says something about the training data, so only the own hospital learns it, and only if it is needed.
 	if attempt.isAtOwnGateway() && update.round.opening.Settings.HasAdaptiveLimits() {
 		request.NormLevels = update.normLevels
+		request.TensorFormats = update.tensorFormats
 	}
 	return attempt.call(ctx, request)
 }

@@ -53,6 +53,9 @@ type agent struct {
 	reportedTensorNames []string
 	// held is nil unless an update of a repeated round has not been applied yet.
 	held *heldUpdate
+	// stored is the update that an earlier process has left, until the result of its round is known.
+	stored  *heldUpdate
+	heldKey heldUpdateKey
 	// advance is nil unless a task with a training time waits for its round, or that round is in progress.
 	advance    *advanceRun
 	slots      *trainerSlots
@@ -95,7 +98,7 @@ func (agent *agent) runRounds(ctx context.Context) error {
 		err := agent.runRoundsAfter(groupContext, lastRecord)
 		if errors.Is(err, workstation.ErrStudyEnded) {
 			agent.recordStudyState(stateEnded)
-			agent.held = nil // No round will take it, so it must not reach the disk.
+			agent.removeHeldUpdate()
 		} else if err != nil {
 			return err
 		}

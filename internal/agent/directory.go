@@ -27,7 +27,7 @@ const configVersion = 1
 //	privacy-budget.json  what the workstation has spent under differential privacy; never restore an older one
 //	tasks.json         the failing background tasks; usually absent
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
-//	held-update        while the agent is stopped: a credited update whose round may be repeated
+//	held-update        encrypted: an update whose round may be repeated
 //	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
 //	trainer/           mode 0700: what the trainer keeps between rounds
@@ -156,10 +156,9 @@ func (directory Directory) acquire() (release func(), err error) {
 		release()
 		return nil, err
 	}
-	// Other commands may be writing beside these three files, but only the lock's holder writes them and the records.
+	// Other commands may be writing beside these two files, but only the lock's holder writes them and the records.
 	durable.RemovePartialFiles(string(directory), filepath.Base(directory.getTrustPath()))
 	durable.RemovePartialFiles(string(directory), filepath.Base(directory.getConflictPath()))
-	durable.RemovePartialFiles(string(directory), filepath.Base(directory.getHeldUpdatePath()))
 	durable.RemovePartialFiles(directory.getRoundsPath(), "*")
 	return release, nil
 }

@@ -68,6 +68,8 @@ type testCluster struct {
 	t              *testing.T
 	layout         localcluster.Layout
 	stopValidators map[int]func()
+	// extraZeroCount lengthens the first model.
+	extraZeroCount int
 	// firewalls holds the firewall of each workstation. Those with an even index drop packets, and the others refuse.
 	firewalls []partition.Firewall
 	addresses []string
@@ -103,8 +105,8 @@ func (cluster *testCluster) foundConsortium(
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	consortium := localcluster.Consortium{
-		Name: "test", Settings: membership.GetDefaultSettings("exact"), Model: encodeModel("", 0, 0),
-		MaxSampleCount: 100,
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 100,
+		Model: encodeModel("", make([]float64, 2+cluster.extraZeroCount)...),
 	}
 	settings := &consortium.Settings
 	settings.RoundPeriod, settings.CheckInTimeout, settings.SubmitTimeout = 0, membership.Duration(checkInTimeout),

@@ -2,62 +2,156 @@ package agent
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+
+	"filippo.io/age"
 
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
-// The file exists only from a stop of the agent to its next start. It has the SHA-256 of the rest, one line of JSON
-// and the trained file. Writing it at each credit would also cover a crash, but put every unmasked update on the disk.
+// The file exists from the masking of an update until no repetition can need it. It is an age file with one line of
+// JSON and the trained file. Format 5 stored those in plaintext, after their SHA-256.
+
+const (
+	heldUpdateKeyLabel   = "held-update"
+	heldUpdateStanzaType = "fedledger-held-update"
+)
 
 func (directory Directory) getHeldUpdatePath() string { return directory.joinPath("held-update") }
 
-// saveHeldUpdate only logs an error, because the trainer gets a new task if the file is missing.
-func (agent *agent) saveHeldUpdate() {
-	if agent.held == nil {
-		return
-	}
-	digestSize := len(wire.Digest{})
-	header := append(canonical.EncodeJSON(agent.held), '\n')
-	content := slices.Concat(make([]byte, digestSize), header, agent.held.trained)
-	digest := wire.HashBytes(content[digestSize:])
-	copy(content, digest[:])
-	if err := durable.ReplaceFile(agent.Directory.getHeldUpdatePath(), content, 0o600); err != nil {
-		agent.logger.Warn("cannot store the credited update for a repetition", "round", agent.held.Round, "error", err)
-	}
+// heldUpdateKey is an age.Recipient and an age.Identity. It derives from the workstation's key, so whatever encrypts
+// that one also protects the file.
+type heldUpdateKey [32]byte
+
+func (key heldUpdateKey) newCipher() cipher.AEAD {
+	block, _ := aes.NewCipher(key[:]) // The length is valid.
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
 }
 
-// loadHeldUpdate removes the file that it reads, so no later start submits that update a second time.
-func (agent *agent) loadHeldUpdate() {
-	agent.held = nil
-	path := agent.Directory.getHeldUpdatePath()
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return
+// Wrap implements age.Recipient.
+func (key heldUpdateKey) Wrap(fileKey []byte) ([]*age.Stanza, error) {
+	return []*age.Stanza{{Type: heldUpdateStanzaType, Body: key.newCipher().Seal(nil, nil, fileKey, nil)}}, nil
+}
+
+// Unwrap implements age.Identity.
+func (key heldUpdateKey) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
+	if len(stanzas) != 1 || stanzas[0].Type != heldUpdateStanzaType {
+		return nil, age.ErrIncorrectIdentity
 	}
-	if err = errors.Join(err, durable.RemoveFile(path)); err == nil {
-		agent.held, err = decodeHeldUpdate(content)
+	return key.newCipher().Open(nil, nil, stanzas[0].Body, nil)
+}
+
+// saveHeldUpdate only logs an error, because the update is lost only if the agent also stops before a repetition.
+func (agent *agent) saveHeldUpdate(held *heldUpdate) {
+	path := agent.Directory.getHeldUpdatePath()
+	// The previous file stays until the new one is whole, because it may hold the same update.
+	err := durable.CreateFile(path+".next", 0o600, func(file io.Writer) error {
+		writer, err := age.Encrypt(file, agent.heldKey)
+		if err != nil {
+			return err
+		}
+		_, headerErr := writer.Write(append(canonical.EncodeJSON(held), '\n'))
+		_, err = writer.Write(held.trained)
+		return errors.Join(headerErr, err, writer.Close())
+	})
+	if err == nil {
+		err = durable.RenameFile(path+".next", path)
 	}
 	if err != nil {
-		agent.logger.Warn("cannot load the credited update for a repetition", "path", path, "error", err)
+		agent.logger.Warn("cannot store the update for a repetition", "round", held.Round, "error", err)
+		agent.removeHeldUpdate() // An older file would not know of this round's credit.
 	}
 }
 
-func decodeHeldUpdate(content []byte) (*heldUpdate, error) {
+// removeHeldUpdate only logs an error, because the next start finds that the file is outdated.
+func (agent *agent) removeHeldUpdate() {
+	if err := agent.Directory.removeHeldUpdate(); err != nil {
+		agent.logger.Warn("cannot remove the stored update", "error", err)
+	}
+}
+
+func (directory Directory) removeHeldUpdate() error {
+	path := directory.getHeldUpdatePath()
+	durable.RemovePartialFiles(string(directory), filepath.Base(path)+"*")
+	return errors.Join(removeIfPresent(path), removeIfPresent(path+".next"))
+}
+
+func removeIfPresent(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return durable.RemoveFile(path)
+}
+
+// removeUnservedUpdates erases what earlier processes have left of the updates of all studies but served.
+func (directory Directory) removeUnservedUpdates(served []Options) error {
+	names, err := directory.ListStudies()
+	for _, name := range append(names, "") {
+		study := directory.GetStudyDirectory(name)
+		if slices.ContainsFunc(served, func(other Options) bool {
+			return directory.GetStudyDirectory(other.Study) == study
+		}) {
+			continue
+		}
+		err = errors.Join(err, study.removeHeldUpdate())
+		if exchangeErr := study.removeExchangeFiles(); !errors.Is(exchangeErr, fs.ErrNotExist) {
+			err = errors.Join(err, exchangeErr)
+		}
+	}
+	return err
+}
+
+// loadHeldUpdate sets agent.stored, and encrypts a file of format 5.
+func (agent *agent) loadHeldUpdate() {
+	agent.stored = nil
+	path := agent.Directory.getHeldUpdatePath()
+	durable.RemovePartialFiles(string(agent.Directory), filepath.Base(path)+"*")
+	// No update was submitted before its file had its final name, unless the write was too slow.
+	err := removeIfPresent(path + ".next")
+	content, readErr := os.ReadFile(path)
+	if err == nil && errors.Is(readErr, fs.ErrNotExist) {
+		return
+	}
+	isPlaintext := false
+	if err = errors.Join(err, readErr); err == nil {
+		agent.stored, isPlaintext, err = decodeHeldUpdate(content, agent.heldKey)
+	}
+	if err != nil {
+		agent.logger.Warn("cannot load the stored update for a repetition", "path", path, "error", err)
+		agent.removeHeldUpdate()
+	} else if isPlaintext {
+		agent.saveHeldUpdate(agent.stored)
+	}
+}
+
+func decodeHeldUpdate(content []byte, key heldUpdateKey) (held *heldUpdate, isPlaintext bool, err error) {
 	digestSize := len(wire.Digest{})
-	if len(content) < digestSize || wire.Digest(content) != wire.HashBytes(content[digestSize:]) {
-		return nil, errors.New("the content does not match its digest")
+	reader, err := age.Decrypt(bytes.NewReader(content), key)
+	switch {
+	case err == nil:
+		content, err = io.ReadAll(reader)
+	case len(content) >= digestSize && wire.Digest(content) == wire.HashBytes(content[digestSize:]):
+		content, isPlaintext, err = content[digestSize:], true, nil
 	}
-	header, trained, _ := bytes.Cut(content[digestSize:], []byte("\n"))
-	held := &heldUpdate{trained: trained}
+	if err != nil {
+		return nil, false, fmt.Errorf("the file is damaged or has another key: %w", err)
+	}
+	header, trained, _ := bytes.Cut(content, []byte("\n"))
+	held = &heldUpdate{trained: trained}
 	if err := json.Unmarshal(header, held); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return held, nil
+	return held, isPlaintext, nil
 }

@@ -1,17 +1,27 @@
 package agent
 
-import "slices"
+import (
+	"slices"
+
+	"tavora.example/fedledger/workstation"
+)
 
 // maxLoggedTensorCount limits the names in one warning.
 const maxLoggedTensorCount = 10
 
-// reportLosses warns of the tensors whose training a round ignores or does not resolve.
+// reportLosses warns of the tensors whose training a round ignores.
 func (work *participation) reportLosses(trained []byte) {
 	// Mask reports an invalid file.
 	names, _ := work.round.ListIgnoredTensors(trained)
 	work.warnOnce(names, "the trainer changes tensors with the rule kept, whose changes no round applies")
-	work.warnOnce(work.record.Clipping.UnresolvedTensors, "F64 tensors have values so far below their limits that "+
-		"their error may exceed 1%; if they matter, standardize the features, or store them in tensors of their own")
+}
+
+// reportInexactTensors names the tensors of this workstation that may have made the round inexact.
+func (work *participation) reportInexactTensors(result *workstation.Result) {
+	if result.IsInexact && work.record.Clipping != nil {
+		work.warnOnce(work.record.Clipping.UnresolvedTensors, "the round is inexact, and has not resolved these "+
+			"tensors; standardize the features, give small values their own tensor, or lower a fixed norm_limit")
+	}
 }
 
 // warnOnce logs message with those of names that no earlier warning has covered.

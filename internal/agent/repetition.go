@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/workstation"
 )
@@ -10,15 +11,16 @@ import (
 // heldUpdate is a trained file that was credited in a repeated round. Its trainer knows it as finalized, and may have
 // advanced a schedule or used up one-time data, so the agent submits the file again in place of a new run.
 type heldUpdate struct {
-	// Round is the one that has credited the file, and StudyValues are those of the trainer's task.
+	// Round is the last one that has masked the file, and StudyValues are those of the trainer's task.
 	Round       uint64   `json:"round"`
 	StudyValues []string `json:"study_values"`
-	// IsResultUnknown is set if the agent has stopped before the end of Round, which may not have been repeated.
-	IsResultUnknown bool `json:"result_unknown"`
+	// WasRepeated is set if a round before Round has credited the file.
+	WasRepeated bool `json:"was_repeated,omitempty"`
 
 	trained []byte
 }
 
+// listStudyValues ends with the version of the data.
 func (agent *agent) listStudyValues(source *workstation.Task) (values []string) {
 	for _, field := range listStudyFields(source) {
 		values = append(values, field.value)
@@ -26,53 +28,131 @@ func (agent *agent) listStudyValues(source *workstation.Task) (values []string) 
 	return append(values, source.GetTrainerDigest(), agent.AllowedTrainer, agent.DataVersion)
 }
 
-// holdCreditedUpdate does nothing without a receipt. A trainer that was not told of a credit handles the loss itself,
-// so a second submission could double its data.
-func (work *participation) holdCreditedUpdate(isResultUnknown bool) {
-	if work.record.Receipt != nil && work.trained != nil {
-		work.held = &heldUpdate{work.record.Round, work.listStudyValues(work.round.Task), isResultUnknown, work.trained}
+// canSubmitHeldUpdate ignores a change of the configuration, the metrics or the data's version. Without a repetition,
+// the round would have applied the update despite those.
+func (agent *agent) canSubmitHeldUpdate(source *workstation.Task) bool {
+	held, current := agent.held.StudyValues, agent.listStudyValues(source)
+	if len(held) != len(current) {
+		return false
+	}
+	for index, field := range listStudyFields(source) {
+		if field.variable == "FEDLEDGER_CONFIGURATION" || field.variable == "FEDLEDGER_METRICS" {
+			current[index] = held[index]
+		}
+	}
+	return slices.Equal(held[:len(held)-1], current[:len(current)-1])
+}
+
+// getDataVersion returns the configured label of the data on which the round's update was trained.
+func (work *participation) getDataVersion() string {
+	if work.held != nil {
+		return work.held.StudyValues[len(work.held.StudyValues)-1]
+	}
+	return work.DataVersion
+}
+
+// startStoringUpdate writes trained to the disk if the round can be repeated. waitForStoredUpdate must follow.
+func (work *participation) startStoringUpdate(trained []byte) {
+	if !work.round.CanBeRepeated() {
+		return
+	}
+	work.stored = nil
+	held := &heldUpdate{work.record.Round, work.listStudyValues(work.round.Task), work.held != nil, trained}
+	held.StudyValues[len(held.StudyValues)-1] = work.getDataVersion()
+	work.isStored = make(chan struct{})
+	go func() {
+		defer close(work.isStored)
+		work.saveHeldUpdate(held)
+	}()
+}
+
+// waitForStoredUpdate returns once startStoringUpdate has finished, or timeout fires.
+func (work *participation) waitForStoredUpdate(timeout <-chan time.Time) {
+	if work.isStored != nil {
+		select {
+		case <-work.isStored:
+		case <-timeout:
+		}
 	}
 }
 
-// dropOutdatedUpdate keeps the held update only if source has the same values, so no proposal has changed them.
-func (agent *agent) dropOutdatedUpdate(ctx context.Context, source *workstation.Task) {
-	held := agent.held
-	if held == nil || source.GetTaskNumber() == 0 {
+// submitUpdate first lets the update reach the disk, so that no crash separates a credit from its file. A slow disk
+// gets only a part of the time for uploads, because it must not cost the credit.
+func (work *participation) submitUpdate(update *workstation.Update) (*workstation.Receipt, error) {
+	const storageTimeDivisor = 4
+	timer := time.NewTimer(time.Until(*work.uploadDeadline.Load()) / storageTimeDivisor)
+	defer timer.Stop()
+	work.waitForStoredUpdate(timer.C)
+	return update.Submit(work.roundContext)
+}
+
+// resolveStoredUpdate holds the update that an earlier process has stored, if that process would still hold it. A
+// trainer that was not told of a credit handles the loss itself, so a second submission could double its data.
+func (agent *agent) resolveStoredUpdate(ctx context.Context) {
+	stored := agent.stored
+	result, err := agent.waitForResult(ctx, stored.Round)
+	isHeld := err == nil && (stored.WasRepeated && result.IsAborted() ||
+		result.IsRepeated && agent.isCredited(ctx, stored.Round))
+	if ctx.Err() != nil {
 		return
 	}
-	isSameTask := slices.Equal(held.StudyValues, agent.listStudyValues(source))
-	switch {
-	case held.IsResultUnknown && isSameTask && held.Round < source.GetTaskNumber():
-		result, err := agent.client.WaitForResult(ctx, held.Round)
-		if err == nil && result.IsRepeated {
-			held.IsResultUnknown = false
-		} else if ctx.Err() == nil {
-			agent.held = nil
-		}
-	case held.IsResultUnknown:
-		agent.held = nil
-	case !isSameTask:
-		agent.dropUnappliedUpdate("the model or its configuration has changed")
+	agent.stored = nil
+	if isHeld {
+		agent.held = stored
+	} else {
+		agent.removeHeldUpdate()
+	}
+}
+
+// isCredited is false also if the ledger gives no answer within receiptTimeout.
+func (agent *agent) isCredited(ctx context.Context, round uint64) bool {
+	if record, err := agent.Directory.loadRecord(round, nil); err == nil && record.Receipt != nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	_, err := agent.client.GetReceipt(ctx, round)
+	return err == nil
+}
+
+// dropOutdatedUpdate keeps the held update only if source has the same model and trainer.
+func (agent *agent) dropOutdatedUpdate(ctx context.Context, source *workstation.Task) {
+	if source.GetTaskNumber() == 0 {
+		return
+	}
+	if agent.stored != nil && agent.stored.Round < source.GetTaskNumber() {
+		agent.resolveStoredUpdate(ctx)
+	}
+	if agent.held != nil && !agent.canSubmitHeldUpdate(source) {
+		agent.dropUnappliedUpdate("the model or the trainer has changed")
 	}
 }
 
 func (agent *agent) dropUnappliedUpdate(reason string) {
 	agent.logger.Warn("the update of a repeated round was never applied", "round", agent.held.Round, "reason", reason)
 	agent.held = nil
+	agent.removeHeldUpdate()
 }
 
 // updateHeldUpdate follows the result of the round. A repeated round does not count toward Options.LastRound.
 func (work *participation) updateHeldUpdate(result *workstation.Result) {
+	work.reportInexactTensors(result)
 	switch {
 	case work.held == nil && result.IsRepeated:
-		if work.holdCreditedUpdate(false); work.held != nil {
-			work.logger.Info("the round is repeated with larger norm limits and the same update", "round", result.Round)
+		if work.trained != nil && work.record.Receipt != nil {
+			work.held = &heldUpdate{work.record.Round, work.listStudyValues(work.round.Task), true, work.trained}
+			work.logger.Info("the round is repeated with new limits and the same update", "round", result.Round)
 		}
 	case work.held == nil || result.IsAborted():
 	case work.record.Receipt != nil && result.IsModelApplied:
 		work.held = nil
 	default:
 		work.dropUnappliedUpdate("the next published round did not apply it")
+	}
+	if work.stored != nil && work.stored.Round == result.Round {
+		work.resolveStoredUpdate(work.agentContext)
+	} else if work.held == nil && work.isStored != nil {
+		work.removeHeldUpdate()
 	}
 	if result.IsRepeated && work.LastRound != 0 && (work.held != nil || result.Round < work.LastRound) {
 		work.LastRound++

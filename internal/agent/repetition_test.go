@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -110,7 +113,7 @@ func TestUpdateThatMissedARepeatedRoundIsNotSubmittedAgain(t *testing.T) {
 	})
 }
 
-func TestChangedConfigurationReplacesTheHeldUpdateWithAWarning(t *testing.T) {
+func TestChangedConfigurationKeepsTheHeldUpdate(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		cluster := newAdaptiveCluster(t)
 		clients := cluster.fetchFirstTasks()
@@ -121,10 +124,11 @@ func TestChangedConfigurationReplacesTheHeldUpdateWithAWarning(t *testing.T) {
 		cluster.applyChange(governance.Change{
 			Kind: governance.SetConfiguration, Settings: map[string]string{"rate": "2"},
 		})
-		if header := clients[0].requireTask(t, 2); header.Get("Fedledger-Configuration") != `{"rate":2}` {
-			t.Errorf("the task has the header %v, expected the new configuration", header)
+		round, header, err := clients[0].fetchTask(t.Context(), 1)
+		if err != nil || round != 3 || header.Get("Fedledger-Configuration") != `{"rate":2}` {
+			t.Errorf("the task of round %d has %v and error %v, expected round 3 and the change", round, header, err)
 		}
-		cluster.waitForLog(0, "the update of a repeated round was never applied")
+		cluster.requireWeights(3, 100, 0)
 	})
 }
 
@@ -169,26 +173,105 @@ func checkRestartBeforeTheResult(t *testing.T, value float64, expectedRound uint
 	})
 }
 
+// The directory is copied while the agent runs, which is what a crash leaves.
+func TestCrashedAgentSubmitsItsCreditedUpdateAgainFromAnEncryptedFile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		stop := cluster.startAgent(0)
+		clients := []*socketClient{cluster.newSocketClient(0)}
+		for index := 1; index < hospitalCount; index++ {
+			cluster.startAgent(index)
+			clients = append(clients, cluster.newSocketClient(index))
+		}
+		for _, client := range clients {
+			client.requireTask(t, 1)
+		}
+		trained := encodeModel("", 100, 40)
+		clients[0].requireOutcome(t, 1, trained, workstation.OutcomeFinalized)
+		path := cluster.getDirectory(0).getHeldUpdatePath()
+		content, err := os.ReadFile(path)
+		if err != nil || bytes.Contains(content, trained) {
+			t.Fatalf("the stored update is %q with error %v, expected a ciphertext", content, err)
+		}
+		stop()
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		cluster.startAgent(0)
+		for _, client := range clients[1:] {
+			client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized)
+		}
+		cluster.requireWeights(3, 100, 10)
+	})
+}
+
+func newStoringAgent(t *testing.T) *agent {
+	return &agent{Options: Options{Directory: Directory(t.TempDir())}, logger: slog.New(slog.DiscardHandler)}
+}
+
 func TestDamagedStoredUpdateIsDiscarded(t *testing.T) {
-	agent := &agent{Options: Options{Directory: Directory(t.TempDir())}, logger: slog.New(slog.DiscardHandler)}
+	agent := newStoringAgent(t)
 	path := agent.Directory.getHeldUpdatePath()
 	stored := &heldUpdate{Round: 7, StudyValues: []string{"a\nb"}, trained: []byte("first\nsecond")}
-	agent.held = stored
-	agent.saveHeldUpdate()
+	agent.saveHeldUpdate(stored)
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
 	agent.loadHeldUpdate()
-	if !reflect.DeepEqual(agent.held, stored) {
-		t.Errorf("held=%+v, expected %+v", agent.held, stored)
+	if !reflect.DeepEqual(agent.stored, stored) {
+		t.Errorf("stored=%+v, expected %+v", agent.stored, stored)
 	}
 	for index := range content {
 		changed := slices.Clone(content)
 		changed[index]++
 		for _, damaged := range [][]byte{changed, content[:index]} {
-			requireNoError(t, os.WriteFile(path, damaged, 0o600))
-			if agent.loadHeldUpdate(); agent.held != nil {
-				t.Fatalf("%q gives %+v, expected no update", damaged, agent.held)
+			if held, _, err := decodeHeldUpdate(damaged, agent.heldKey); err == nil {
+				t.Fatalf("%q gives %+v, expected an error", damaged, held)
 			}
 		}
 	}
+	agent.heldKey[0]++
+	agent.loadHeldUpdate()
+	if _, err := os.Stat(path); agent.stored != nil || err == nil {
+		t.Errorf("another key gives %+v and keeps the file, expected neither", agent.stored)
+	}
+}
+
+func TestPlaintextUpdateOfFormat5IsEncryptedAtTheStart(t *testing.T) {
+	agent := newStoringAgent(t)
+	path := agent.Directory.getHeldUpdatePath()
+	content := []byte(`{"round":7,"study_values":["a"],"result_unknown":false}` + "\nunmasked")
+	digest := wire.HashBytes(content)
+	requireNoError(t, os.WriteFile(path, append(digest[:], content...), 0o600))
+	for range 2 {
+		agent.loadHeldUpdate()
+		content, err := os.ReadFile(path)
+		if err != nil || bytes.Contains(content, []byte("unmasked")) || string(agent.stored.trained) != "unmasked" {
+			t.Errorf("stored=%+v with the file %q and error %v, expected it encrypted", agent.stored, content, err)
+		}
+	}
+}
+
+func TestUpdatesOfUnservedStudiesAreRemoved(t *testing.T) {
+	root := Directory(t.TempDir())
+	for _, name := range []string{"", "lung", "skin"} {
+		study := root.GetStudyDirectory(name)
+		requireNoError(t, os.MkdirAll(filepath.Join(study.getExchangePath(), "run-1"), 0o700))
+		requireNoError(t, os.WriteFile(study.getHeldUpdatePath(), nil, 0o600))
+	}
+	requireNoError(t, root.removeUnservedUpdates([]Options{{Study: "skin"}}))
+	for name, isExpected := range map[string]bool{"": false, "lung": false, "skin": true} {
+		study := root.GetStudyDirectory(name)
+		for _, path := range []string{study.getHeldUpdatePath(), filepath.Join(study.getExchangePath(), "run-1")} {
+			if _, err := os.Stat(path); (err == nil) != isExpected {
+				t.Errorf("os.Stat(%q) gives %v, expected the file to exist: %t", path, err, isExpected)
+			}
+		}
+	}
+}
+
+func FuzzDecodeHeldUpdate(f *testing.F) {
+	f.Add([]byte("age-encryption.org/v1\n-> fedledger-held-update\nAAAA\n--- AAAA\n"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if held, _, err := decodeHeldUpdate(content, heldUpdateKey{}); (held == nil) == (err == nil) {
+			t.Errorf("held=%+v with error %v, expected one of them", held, err)
+		}
+	})
 }

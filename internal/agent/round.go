@@ -56,6 +56,8 @@ type participation struct {
 	// trained is the file that was masked.
 	trained []byte
 	use     resultUse
+	// isStored is closed once trained is on the disk. It is nil if that is not needed.
+	isStored chan struct{}
 	// isFileRefused reports a failure whose reason may quote the trained file.
 	isFileRefused bool
 }
@@ -108,6 +110,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		agent.advance.use = &work.use
 	}
 	err := work.contribute()
+	work.waitForStoredUpdate(nil)
 	work.releaseTrainer()
 	failure, isFinal := errors.AsType[*workstation.OutcomeError](err)
 	switch {
@@ -159,7 +162,6 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 	}
 	workers.Wait()
 	if result == nil {
-		work.holdCreditedUpdate(true)
 		return context.Cause(ctx)
 	}
 	return work.finishRound(ctx, result, gap)
@@ -237,7 +239,7 @@ func (work *participation) contribute() error {
 		return err
 	}
 	defer update.Release()
-	work.record.Receipt, err = update.Submit(work.roundContext)
+	work.record.Receipt, err = work.submitUpdate(update)
 	if workstation.GetOutcome(err) == workstation.OutcomeUnknown {
 		<-work.roundContext.Done() // Validators deny a revoked workstation its receipt before it sees the result.
 		return errOutcomeUnknown
@@ -314,6 +316,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 			work.checkedInCount, work.reportedSampleCount))
 	}
 	work.recordCountDifference()
+	work.startStoringUpdate(trained)
 	update, err := work.maskUpdate(trained)
 	work.isFileRefused = err != nil
 	if err == nil {
@@ -379,7 +382,7 @@ func (work *participation) adoptSampleCount(trained []byte) error {
 // maskUpdate masks trained, with the code and the data that its contribution signs.
 func (work *participation) maskUpdate(trained []byte) (*workstation.Update, error) {
 	_, dataVersion, _ := readMetadata(trained) // adoptSampleCount has accepted the file.
-	err := work.round.SetProvenance(work.AllowedTrainer != "", cmp.Or(dataVersion, work.DataVersion))
+	err := work.round.SetProvenance(work.AllowedTrainer != "", cmp.Or(dataVersion, work.getDataVersion()))
 	if err != nil {
 		return nil, work.newFailure(workstation.OutcomeRefused, err.Error())
 	}

@@ -60,6 +60,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if err := options.Directory.removeUnservedUpdates(studies); err != nil {
+		shared.Logger.Warn("cannot remove the updates of a study that is not served", "error", err)
+	}
 	var slots *trainerSlots
 	if len(studies) > configuration.MaxRunningTrainers {
 		slots = newTrainerSlots(configuration.MaxRunningTrainers)
@@ -107,7 +110,6 @@ func (agent *agent) serveStudy(ctx context.Context) (err error) {
 	defer agent.trainer.close()
 	defer agent.slots.withdraw(agent.Study)
 	agent.loadHeldUpdate()
-	defer agent.saveHeldUpdate()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {
 		return agent.Directory.saveConflict(err)
 	}
@@ -178,5 +180,6 @@ func newAgent(options Options, clientConfig workstation.Config) (*agent, error) 
 	}
 	return &agent{
 		Options: options, logger: clientConfig.Logger, client: client, ledgerID: clientConfig.Genesis.GetLedgerID(),
+		heldKey: clientConfig.Key.DeriveSecret(heldUpdateKeyLabel),
 	}, nil
 }

@@ -156,8 +156,10 @@ type RoundResult struct {
 	IsModelApplied bool        `json:"model_applied"`
 	// IsInvestigated announces an Investigation entry.
 	IsInvestigated bool `json:"investigated,omitempty"`
-	// IsRepeated marks an abort for norm limits that were too small. The next round has the same model and larger ones.
+	// IsRepeated marks an abort for limits or digits that did not fit the updates. The next round has the same model.
 	IsRepeated bool `json:"repeated,omitempty"`
+	// IsInexact marks an applied round whose workstations have measured an error that may exceed the stated bounds.
+	IsInexact bool `json:"inexact,omitempty"`
 	// These count the contributions with IsClipped, and those with a Weight below and above their SampleCount.
 	ClippedCount      int `json:"clipped_count,omitempty"`
 	WeightCappedCount int `json:"weight_capped_count,omitempty"`

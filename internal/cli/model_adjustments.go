@@ -12,6 +12,7 @@ import (
 type adjustmentRow struct {
 	Round             uint64 `json:"round"`
 	IsRepeated        bool   `json:"repeated"`
+	IsInexact         bool   `json:"inexact"`
 	ContributionCount int    `json:"contribution_count"`
 	ClippedCount      int    `json:"clipped_count"`
 	WeightCappedCount int    `json:"weight_capped_count"`
@@ -19,14 +20,14 @@ type adjustmentRow struct {
 }
 
 func (history *modelHistory) addAdjustments(result *auditlog.RoundResult) {
-	isAdjusted := result.ClippedCount+result.WeightCappedCount+result.WeightRaisedCount > 0
+	isAdjusted := result.ClippedCount+result.WeightCappedCount+result.WeightRaisedCount > 0 || result.IsInexact
 	if result.Budget != nil && result.Budget.Unit == differential.Workstation {
 		return // All weights are 1.
 	}
 	if result.IsRepeated || result.IsModelApplied && isAdjusted {
 		history.Adjustments = append(history.Adjustments, adjustmentRow{
-			result.Round, result.IsRepeated, result.ContributionCount, result.ClippedCount, result.WeightCappedCount,
-			result.WeightRaisedCount,
+			result.Round, result.IsRepeated, result.IsInexact, result.ContributionCount, result.ClippedCount,
+			result.WeightCappedCount, result.WeightRaisedCount,
 		})
 	}
 }
@@ -40,7 +41,9 @@ func (history *modelHistory) writeAdjustments(table io.Writer) {
 	for _, row := range history.Adjustments {
 		result := "applied"
 		if row.IsRepeated {
-			result = "repeated with larger limits"
+			result = "repeated with the reported limits"
+		} else if row.IsInexact {
+			result = "applied, inexact"
 		}
 		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%s\n", row.Round, row.ContributionCount, row.ClippedCount,
 			row.WeightCappedCount, row.WeightRaisedCount, result)

@@ -20,7 +20,7 @@ func TestHistoryListsRepeatedRoundsAndAppliedOnesWithClippingOrChangedWeights(t 
 	}
 	var output strings.Builder
 	history.writeTable(&output)
-	const expected = "result\n1\t4\t4\t0\t0\trepeated with larger limits\n4\t4\t1\t2\t3\tapplied\n"
+	const expected = "result\n1\t4\t4\t0\t0\trepeated with the reported limits\n4\t4\t1\t2\t3\tapplied\n"
 	if !strings.HasSuffix(output.String(), expected) {
 		t.Errorf("the output is %q, expected the suffix %q", &output, expected)
 	}

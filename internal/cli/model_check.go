@@ -111,10 +111,10 @@ func reportModelUpdate(
 	if err != nil {
 		return nil, err
 	}
-	// The first pass measures the norms, which set the limits of the second.
+	// The first pass measures the norms and the formats, which set the limits and the digits of the second.
 	report := &updateReport{}
 	for range 2 {
-		encoding := settings.GetEncoding(report.Clipping.Levels, memberCount)
+		encoding := settings.GetRoundEncoding(report.Clipping.Levels, report.Clipping.Formats, memberCount)
 		report.NormLimit = manifest.GetMaxNormLimit(encoding)
 		report.Tensors, report.Clipping, err = manifest.ReportUpdate(global, trained, encoding, weight)
 	}
@@ -150,8 +150,8 @@ func (report *updateReport) writeTable(table io.Writer) {
 			100*worst.RoundingError, packing.WorkstationCount)
 	}
 	for _, name := range report.Clipping.UnresolvedTensors {
-		fmt.Fprintf(table, "%q has values so far below its limit that their error may exceed 1%%. If they matter, "+
-			"standardize the features, or store them in a tensor of their own.\n", name)
+		fmt.Fprintf(table, "%q is not resolved, and can make a round inexact. Standardize the features, store its "+
+			"small values in a tensor of their own, or lower a fixed norm_limit.\n", name)
 	}
 	for _, name := range report.IgnoredTensors {
 		fmt.Fprintf(table, "%q has changed, but its rule is kept, so no round applies that.\n", name)

@@ -65,9 +65,9 @@ func TestModelInspectPrintsErrorBounds(t *testing.T) {
 	if err != nil || json.Unmarshal([]byte(output), &description) != nil {
 		t.Fatalf("output is %q with error %v, expected a description", output, err)
 	}
-	if bound := description.Precision.ErrorBounds["parameters"]; math.Abs(bound.Settled/2.164e-7-1) > 0.001 ||
-		math.Abs(bound.Initial/8.035e-5-1) > 0.001 {
-		t.Errorf("bound is %+v, expected 2.164e-7 and 8.035e-5", bound)
+	if bound := description.Precision.ErrorBounds["parameters"]; math.Abs(bound.Settled/2.335e-7-1) > 0.001 ||
+		math.Abs(bound.Initial/8.911e-5-1) > 0.001 {
+		t.Errorf("bound is %+v, expected 2.335e-7 and 8.911e-5", bound)
 	}
 }
 
@@ -92,7 +92,7 @@ func TestModelCheckNamesAnF64TensorWithoutResolution(t *testing.T) {
 	}
 	for smallValue, isExpected := range map[float64]bool{1e-20: false, 1e-200: true} {
 		output, err := runModelCommand("check", writeTable(0, 0), writeTable(1, smallValue))
-		if err != nil || strings.Contains(output, `"table" has values so far below its limit`) != isExpected {
+		if err != nil || strings.Contains(output, `"table" is not resolved`) != isExpected {
 			t.Errorf("smallValue=%g: output is %q with error %v, expected a warning: %t",
 				smallValue, output, err, isExpected)
 		}
@@ -102,7 +102,7 @@ func TestModelCheckNamesAnF64TensorWithoutResolution(t *testing.T) {
 // A difference of 1 in one of 4,096 elements spreads to ±1/64. At 2,400 workstations that is 1.44 units, whose
 // rounding has the variance 0.44·0.56, or 12% of their square.
 func TestModelCheckPredictsTheErrorOfPacking(t *testing.T) {
-	globalPath, trainedPath := writeSizedModel(t, 4096, 0, 0), writeSizedModel(t, 4096, 1, 0)
+	globalPath, trainedPath := writeSizedModel(t, 4096, -0.5, 0), writeSizedModel(t, 4096, 0.5, 0)
 	arguments := []string{"check", "--set=update_bits=15", globalPath, trainedPath}
 	output, err := runModelCommand(append(arguments, "--json")...)
 	var report updateReport

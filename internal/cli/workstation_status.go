@@ -203,7 +203,7 @@ func describeRoundResult(result *workstation.Result) string {
 	case result.IsFailed:
 		return "failed"
 	case result.IsRepeated:
-		return "repeated with larger limits"
+		return "repeated with the reported limits"
 	case !result.IsPublished:
 		return "aborted"
 	case !result.IsModelApplied:

@@ -31,6 +31,19 @@ func (settings *Settings) GetEncoding(levels model.NormLevels, memberCount int) 
 	}
 }
 
+// GetRoundEncoding adds to GetEncoding what follows the metrics in an update: the tallies of its error, and the digits
+// that formats requests.
+func (settings *Settings) GetRoundEncoding(
+	levels model.NormLevels, formats model.TensorFormats, memberCount int,
+) model.Encoding {
+	encoding := settings.GetEncoding(levels, memberCount)
+	encoding.HasErrorTallies = !settings.IsDifferential()
+	if settings.HasAdaptiveLimits() {
+		encoding.Formats = formats
+	}
+	return encoding
+}
+
 // HasAdaptiveLimits reports whether the norm limits follow the hospitals' reports.
 func (settings *Settings) HasAdaptiveLimits() bool {
 	return settings.NormLimit == 0 && !settings.IsDifferential()

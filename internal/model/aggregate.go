@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 
 	"tavora.example/fedledger/internal/differential"
@@ -26,7 +27,7 @@ func (manifest *Manifest) ApplyAggregate(
 // updates. aggregate is the sum of those, credited their weight, and test the result of NewNormTest. An aggregate above
 // its budget is scaled down to it. Normalization statistics have no gradient, so they always move by the plain mean.
 //
-// A result beyond the range of its dtype saturates, and a variance stays positive.
+// A result beyond the range of its dtype saturates, and a variance never becomes negative.
 // Refusing such a result instead would let one workstation block the model with an update within its budget.
 //
 // It returns current itself and false if the test failed, or if an argument does not match the manifest. It never
@@ -61,7 +62,7 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 	isStateValid := current.OptimizerState == nil ||
 		len(current.OptimizerState) == optimizer.GetStateSize(parameterCount)
 	if !test.IsPassed || err != nil || credited.validate() != nil || !isStateValid ||
-		len(aggregate) != manifest.GetUpdateLength(encoding.Metrics) {
+		len(aggregate) != manifest.GetEncodedLength(encoding) {
 		return current, false
 	}
 	if manifest.IsSummed() {
@@ -83,21 +84,9 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 		scale *= float64(test.Norm) / float64(maxNorm)
 	}
 	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
-	steps := make([]tensorStep, len(manifest.Tensors))
-	roles := manifest.listRoles()
-	digits := manifest.listDigits(budgets)
-	for index, limit := range manifest.listLimits(globalTensors, encoding) {
-		steps[index] = tensorStep{
-			dtype: manifest.Tensors[index].DType, data: globalTensors[index],
-			resolution: limit / scale, round: encoding.Round, isVariance: roles[index] == roleVariance,
-			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
-				limit, digits[index]),
-			digits: digits[index], overshoot: limit / scale * digits[index].getMaxOvershoot(encoding.MemberCount),
-		}
-		if encoding.HasNoise() {
-			steps[index].overshoot = 0
-		}
-		if roles[index] == roleWeight {
+	steps := manifest.listSteps(globalTensors, encoding, budgets, scale)
+	for index, role := range manifest.listRoles() {
+		if role == roleWeight {
 			steps[index].optimizer = weightStep
 		}
 	}
@@ -122,21 +111,54 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 type tensorStep struct {
 	dtype safetensors.DType
 	data  []byte
-	// resolution is the difference that one integer unit of the aggregate represents.
-	resolution float64
+	// limit is as in ListNormLimits. resolution is the difference that one integer unit of the aggregate represents.
+	limit, resolution float64
 	// overshoot is the most by which the workstations' rounding moves a value, for stopAtZero.
-	overshoot     float64
-	elementLimits elementLimits
-	digits        tensorDigits
-	round         uint64
-	isVariance    bool
+	overshoot  float64
+	digits     tensorDigits
+	round      uint64
+	isVariance bool
 	// optimizer is nil for a tensor that moves by the plain mean.
 	optimizer *optimizerStep
 }
 
+// listSteps returns the step of each tensor without an optimizer, for integers whose norm at the limits is scale.
+func (manifest *Manifest) listSteps(
+	globalTensors [][]byte, encoding Encoding, budgets Budgets, scale float64,
+) []tensorStep {
+	steps := make([]tensorStep, len(manifest.Tensors))
+	roles := manifest.listRoles()
+	digits := manifest.listDigits(budgets)
+	for index, limit := range manifest.listLimits(globalTensors, encoding) {
+		steps[index] = tensorStep{
+			dtype: manifest.Tensors[index].DType, data: globalTensors[index], limit: limit, resolution: limit / scale,
+			round: cmp.Or(encoding.AppliedRound, encoding.Round), digits: digits[index],
+			isVariance: roles[index] == roleVariance && encoding.Formats.GetFormat(index)&FormatSigned == 0,
+		}
+		if !encoding.HasNoise() {
+			steps[index].overshoot = limit / scale * digits[index].getMaxOvershoot(encoding.MemberCount)
+		}
+	}
+	return steps
+}
+
+// decodeTile writes the differences of the elements from start on. sums begins with their coordinates, and aggregate
+// has their low digits.
+func (step *tensorStep) decodeTile(differences []float64, start int, sums, aggregate []int32) {
+	if !step.digits.arePresent() {
+		clear(differences)
+		addSums(differences, sums, step.resolution, 0, math.MaxFloat64)
+		return
+	}
+	for index := range differences {
+		lowDigits := step.digits.selectLowDigits(aggregate, start+index)
+		differences[index] = step.digits.joinDigits(sums[index], lowDigits) * step.resolution
+	}
+}
+
 // applyChunk takes the coordinates of chunk from sums, and only their low digits from aggregate.
 func (step *tensorStep) applyChunk(chunk chunk, sums, aggregate []int32) {
-	if step.optimizer != nil || step.isVariance || step.elementLimits.areUnequal() || step.digits.arePresent() {
+	if step.optimizer != nil || step.isVariance || step.digits.arePresent() {
 		step.applyDifferences(chunk, sums, aggregate)
 		return
 	}
@@ -165,42 +187,25 @@ func (step *tensorStep) applyDifferences(chunk chunk, sums, aggregate []int32) {
 	for start := chunk.start; start < chunk.end; start += tileLength {
 		values := valueBuffer.load(step.dtype, step.data, start, chunk.end)
 		differences := differenceBuffer[:len(values)]
-		for index, sum := range sums[start-chunk.start:][:len(values)] {
-			unitCount := float64(sum)
-			if step.digits.arePresent() {
-				unitCount = step.digits.joinDigits(sum, step.digits.selectLowDigits(aggregate, start+index))
-			}
-			differences[index] = unitCount * step.resolution
-			if step.elementLimits.areUnequal() {
-				differences[index] *= step.elementLimits.computeShare(values[index])
-			}
-		}
+		step.decodeTile(differences, start, sums[start-chunk.start:], aggregate)
 		if step.optimizer != nil {
 			step.optimizer.transformTile(differences, chunk.updateOffset+start)
 		}
 		for index, difference := range differences {
-			lowest := -largest
-			if step.isVariance {
-				lowest = smallest
-			}
-			value := values[index] + difference
+			global := values[index]
+			value := addDifference(global, difference)
 			if step.optimizer == nil {
-				value = stopAtZero(values[index], value, step.getOvershoot(values[index]))
+				// The errors of float64 can exceed the unit of digits.
+				value = stopAtZero(global, value, step.overshoot+float64(math.Abs(global)*floatOvershoot))
+			}
+			lowest := -largest
+			if step.isVariance && value != 0 {
+				lowest = smallest
 			}
 			values[index] = clampValue(value, lowest, largest)
 		}
 		step.storeTile(chunk, start, values)
 	}
-}
-
-// getOvershoot returns that of the element with the value global. It includes the errors of float64, which exceed the
-// unit of digits.
-func (step *tensorStep) getOvershoot(global float64) float64 {
-	overshoot := step.overshoot
-	if step.elementLimits.areUnequal() {
-		overshoot *= step.elementLimits.computeShare(global)
-	}
-	return float64(overshoot) + float64(math.Abs(global)*0x1p-48)
 }
 
 // clampValue returns the nearest value in [lowest, largest], and lowest for NaN.

@@ -37,6 +37,13 @@ type Budgets struct {
 	coordinateScale, coordinateAllowance uint64
 	// digitFormats has that of each of digitClasses.
 	digitFormats [len(digitClasses)]digitFormat
+	// grantedRequests have digits of requestedBitCount bits from requestedOffset on. requestedAllowance and
+	// tallyAllowance add to allowance.
+	grantedRequests                    []digitRequest
+	requestedBitCount, requestedOffset int
+	requestedAllowance, tallyAllowance uint64
+	// requestingMemberCount is the size of the roster if any digits are requested, and otherwise 0.
+	requestingMemberCount uint64
 	// packedScale is coordinateScale for the coordinates that packing packs.
 	packedScale uint64
 	packing     Packing
@@ -47,7 +54,7 @@ type Budgets struct {
 	unitsPerWeight uint64
 }
 
-// NewBudgets reads the fields MemberCount, ScaleLimit, IsPacked, Metrics and ClipScale of encoding.
+// NewBudgets depends on no limit of encoding, and on its levels only for a benchmark's model.
 func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 	budgets := Budgets{scale: manifest.computeScale(encoding.MemberCount)}
 	if encoding.ClipScale != 0 {
@@ -60,6 +67,7 @@ func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 		return manifest.newSummedBudgets()
 	}
 	budgets.applyPacking(manifest, encoding)
+	budgets.raiseScale(manifest, encoding)
 	if encoding.ScaleLimit != 0 {
 		budgets.scale = min(budgets.scale, encoding.ScaleLimit)
 	}
@@ -71,6 +79,8 @@ func (manifest *Manifest) NewBudgets(encoding Encoding) Budgets {
 	}
 	budgets.allowance += computeRoundingAllowance(manifest.GetUpdateLength(encoding.Metrics)) +
 		uint64(len(encoding.Metrics))*getInvalidTallyNorm(encoding.MemberCount)
+	budgets.tallyAllowance = manifest.computeTallyAllowance(encoding)
+	budgets.grantDigits(manifest, encoding)
 	budgets.coordinateScale = field.Modulus/2 - uint64(encoding.MemberCount)*(budgets.coordinateAllowance+1)
 	return budgets
 }
@@ -109,7 +119,7 @@ func (budgets Budgets) ComputeBudget(weight Weight) uint64 {
 		return differential.ComputeSignalNorm(budgets.clipScale, weight.SampleCount*budgets.unitsPerWeight) +
 			differential.ComputeNoiseNorm(weight.NoiseVariance, budgets.parameterCount)
 	}
-	return weight.computePart(budgets.scale) + budgets.allowance
+	return weight.computePart(budgets.scale) + budgets.allowance + budgets.tallyAllowance + budgets.requestedAllowance
 }
 
 // computeMaxCoordinate returns the largest magnitude in the encoded update of a member with a valid weight.
@@ -120,7 +130,11 @@ func (budgets Budgets) computeMaxCoordinate(weight Weight) uint64 {
 // ComputeScaleLimit returns the ScaleLimit at which the budgets of memberCount members, who together have weight, add
 // up to at most maxBudget. It is never above the present scale. maxBudget exceeds those members' allowances.
 func (budgets Budgets) ComputeScaleLimit(weight Weight, memberCount int, maxBudget uint64) uint64 {
-	share := maxBudget - uint64(memberCount)*(budgets.allowance+1)
+	share := maxBudget - uint64(memberCount)*(budgets.allowance+budgets.tallyAllowance+1)
+	if divisor := requestedBudgetDivisor * budgets.requestingMemberCount; divisor != 0 {
+		// At any scale, the requested digits of each member take at most that part of it.
+		weight.SampleCount += uint64(memberCount)*weight.TotalSampleCount/divisor + 1
+	}
 	high, low := bits.Mul64(share, weight.TotalSampleCount)
 	if high >= weight.SampleCount {
 		return budgets.scale // The quotient would not fit 64 bits.

@@ -120,7 +120,7 @@ func TestNormTestIsExactAtTheLimitOfEachLayerCount(t *testing.T) {
 
 func TestNormLevelRoundsUpToAPowerOfTwo(t *testing.T) {
 	for norm, expected := range map[float64]float64{
-		1: 1, 1.01: 2, 0.3: 0.5, 4: 4, 1e-300: MinNormLimit, 1e300: MaxLevelNorm,
+		1: 1, 1.01: 2, 0.3: 0.5, 4: 4, 1e-300: 1 / MaxLevelNorm, 1e300: MaxLevelNorm,
 	} {
 		level := ComputeNormLevel(norm)
 		if level == 0 || level > MaxNormLevel || level.getNorm() != expected {

@@ -14,10 +14,12 @@ type Clipping struct {
 	StatisticsFactor float64 `json:"statistics_factor"`
 	// TensorFactors has each factor below 1, by the tensor's name.
 	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
-	// UnresolvedTensors names the F64 tensors with a changed value whose rounding error may exceed 1% of it.
+	// UnresolvedTensors names the tensors whose measured error can make the round inexact.
 	UnresolvedTensors []string `json:"unresolved_tensors,omitempty"`
 	// Levels has the norm of each tensor's differences before clipping.
 	Levels NormLevels `json:"-"`
+	// Formats has what each tensor needs for the next round.
+	Formats TensorFormats `json:"-"`
 }
 
 // IsClipped reports whether any difference was scaled down.
@@ -31,7 +33,7 @@ func (update *update) clipTensors() {
 		switch {
 		case update.encoding.NormLimit == 0:
 			return tensorIndex
-		case update.tensors[tensorIndex].isStatistic:
+		case update.tensors[tensorIndex].role != roleWeight:
 			return 1
 		}
 		return 0
@@ -39,7 +41,7 @@ func (update *update) clipTensors() {
 	squaredNorms := make([]float64, len(update.tensors)+1)
 	for index, tensor := range update.tensors {
 		if tensor.isEncoded() { // Any other tensor may have the limit 0.
-			squaredNorms[getGroupIndex(index)] += tensor.clippingSquaredNorm / (tensor.limit * tensor.limit)
+			squaredNorms[getGroupIndex(index)] += tensor.squaredNorm / (tensor.limit * tensor.limit)
 		}
 	}
 	threshold := findClippingThreshold(squaredNorms, 1)
@@ -57,14 +59,11 @@ func (update *update) clipTensors() {
 // that, for a tensor whose update is in very few of its elements.
 func (tensor *tensorUpdate) clipCoordinates(maxShare float64) {
 	maxDifference := maxShare * tensor.limit
-	if tensor.factor*math.Sqrt(tensor.clippingSquaredNorm) <= maxDifference {
+	if tensor.factor*math.Sqrt(tensor.squaredNorm) <= maxDifference {
 		return
 	}
 	largest := 0.0
-	tensor.forEachTile(0, tensor.CountElements(), func(_ int, differences, trained []float64) {
-		if tensor.elementLimits.areUnequal() {
-			tensor.elementLimits.scaleToTensorLimit(differences, trained)
-		}
+	tensor.forEachTile(0, tensor.CountElements(), func(_ int, differences, _ []float64) {
 		largest = max(largest, slices.Max(differences), -slices.Min(differences))
 	})
 	tensor.factor = min(tensor.factor, maxDifference/largest)
@@ -82,21 +81,21 @@ func findClippingThreshold(values []float64, maxSum float64) float64 {
 }
 
 // describeClipping summarizes the tensors' norms and factors.
-func (update *update) describeClipping() Clipping {
-	clipping := Clipping{Factor: 1, StatisticsFactor: 1, TensorFactors: map[string]float64{}}
+func (update *update) describeClipping(formats TensorFormats) Clipping {
+	clipping := Clipping{Factor: 1, StatisticsFactor: 1, TensorFactors: map[string]float64{}, Formats: formats}
 	squaredNorm := 0.0
 	for _, tensor := range update.tensors {
+		if tensor.isInexact() {
+			clipping.UnresolvedTensors = append(clipping.UnresolvedTensors, tensor.Name)
+		}
 		switch {
 		case tensor.squaredNorm == 0:
 			continue
-		case tensor.isStatistic:
+		case tensor.role != roleWeight:
 			clipping.StatisticsFactor = min(clipping.StatisticsFactor, tensor.factor)
 		default:
 			clipping.Factor = min(clipping.Factor, tensor.factor)
 			squaredNorm += tensor.squaredNorm
-		}
-		if tensor.hasUnresolvedValue {
-			clipping.UnresolvedTensors = append(clipping.UnresolvedTensors, tensor.Name)
 		}
 		if tensor.factor < 1 {
 			clipping.TensorFactors[tensor.Name] = tensor.factor

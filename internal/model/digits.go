@@ -23,8 +23,6 @@ const (
 	maxF64DigitLength, maxF32DigitLength = 16 * maxF64DigitElementCount, minDigitCount * maxF32DigitElementCount
 	// With fewer than minDigitBits, the low digits are zero.
 	minDigitBits, maxDigitBits = 3, 9
-	// sufficientFractionBits gives the precision of the element limits under a limit of 2³⁷, and clips no element.
-	sufficientFractionBits = 28
 	// maxCarry exceeds every carry's noise: the sampler's terms end at 22 of their deviations.
 	maxCarry = 70
 )
@@ -136,8 +134,20 @@ type tensorDigits struct {
 	digitFormat
 }
 
-// listDigits returns the digits of each tensor.
+// listDigits returns the digits of each tensor: the requested ones, unless its class has more bits.
 func (manifest *Manifest) listDigits(budgets Budgets) []tensorDigits {
+	digits := manifest.listClassDigits(budgets)
+	for _, request := range budgets.grantedRequests {
+		format := digitFormat{request.digitCount, budgets.requestedBitCount}
+		if format.getFractionBits() > digits[request.tensorIndex].getFractionBits() {
+			digits[request.tensorIndex] = tensorDigits{budgets.requestedOffset + request.offset, format}
+		}
+	}
+	return digits
+}
+
+// listClassDigits returns the digits that each tensor has without a request.
+func (manifest *Manifest) listClassDigits(budgets Budgets) []tensorDigits {
 	digits := make([]tensorDigits, len(manifest.Tensors))
 	classOffset := manifest.CountParameters()
 	for classIndex, class := range digitClasses {
@@ -158,17 +168,19 @@ func (digits tensorDigits) selectLowDigits(vector []int32, start int) []int32 {
 	return vector[digits.offset+digits.digitCount*start:]
 }
 
-// splitProducts writes the digits of differences times factor, rounded to the nearest lowest unit.
+// splitProducts writes the digits of differences times factor, rounded at random to the lowest unit.
 func (format digitFormat) splitProducts(
 	highDigits, lowDigits []int32, differences []float64, factor float64, source *prg.WordStream,
 ) {
 	noise := make([]int64, format.digitCount*len(differences))
 	getCarryDistribution().FillSamples(noise, source)
+	roundingWords := slices.Clone(source.DrawWords(len(differences)))
 	words := source.DrawWords(len(noise))
 	for index, difference := range differences {
 		first := format.digitCount * index
 		end := first + format.digitCount
-		highDigit := format.splitValue(lowDigits[first:end], float64(difference*factor), words[first:end])
+		highDigit := format.splitValue(lowDigits[first:end], float64(difference*factor), words[first:end],
+			roundingWords[index])
 		var carry int64
 		for position := first; position < end; position++ {
 			lowDigits[position], carry = splitCarry(int64(lowDigits[position])+carry, noise[position], format.bitCount)
@@ -180,7 +192,7 @@ func (format digitFormat) splitProducts(
 // splitValue writes the low digits of value without carries, and returns its high digit. It adds the uniform words to
 // the last bit of the float64 and to all below it. With zeros there, a sum would show the values of the sites whose
 // values are far smaller than the others.
-func (format digitFormat) splitValue(lowDigits []int32, value float64, words []uint32) int32 {
+func (format digitFormat) splitValue(lowDigits []int32, value float64, words []uint32, roundingWord uint32) int32 {
 	const float64FractionBits = 52
 	randomBitCount := 0
 	if value != 0 {
@@ -191,9 +203,9 @@ func (format digitFormat) splitValue(lowDigits []int32, value float64, words []u
 	highDigit := int32(value)
 	remainder := value - float64(highDigit)
 	for position := range slices.Backward(lowDigits) {
-		remainder *= base
+		remainder = float64(remainder * base)
 		if position == 0 {
-			remainder = math.Round(remainder)
+			remainder = math.Floor(remainder + float64(float64(roundingWord)*0x1p-32))
 		}
 		digit := int32(remainder)
 		remainder -= float64(digit)

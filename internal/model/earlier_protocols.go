@@ -5,7 +5,7 @@ import (
 	"math"
 )
 
-// This file holds what the log entries of protocols 3 and 4 depend on. No validator applies an aggregate of those.
+// This file holds what the log entries of protocols 3 to 5 depend on. No validator applies an aggregate of those.
 
 // Protocols 3 and 4 added noise to each score.
 const (
@@ -63,3 +63,29 @@ func (manifest *Manifest) GetLegacyMaxNormLimit(encoding Encoding) float64 {
 	factor := limitHeadroom * math.Sqrt(float64(manifest.countEncodedTensors()))
 	return cmp.Or(encoding.NormLimit, factor*encoding.NormLevels.getMax().getNorm())
 }
+
+// SharedLevelCount was the most levels up to protocol 5. Tensors whose indexes were equal modulo it shared one.
+const SharedLevelCount = 2048
+
+// MergeSharedLevels returns a manifest with one tensor for each level of those protocols. It only serves for levels.
+func (manifest *Manifest) MergeSharedLevels() *Manifest {
+	merged := &Manifest{Tensors: make([]TensorSpec, min(len(manifest.Tensors), SharedLevelCount))}
+	for index, spec := range manifest.Tensors {
+		if spec.isEncoded() {
+			merged.Tensors[index%SharedLevelCount] = spec
+		}
+	}
+	return merged
+}
+
+// GetProtocol5MaxNormLimit is GetMaxNormLimit for protocol 5, which left out the tensors without a level.
+func (manifest *Manifest) GetProtocol5MaxNormLimit(encoding Encoding) float64 {
+	limit := 0.0
+	for index, factor := range manifest.listLimitFactors(encoding) {
+		limit = max(limit, factor*encoding.NormLevels.GetLevel(index%SharedLevelCount).getNorm())
+	}
+	return cmp.Or(encoding.NormLimit, limit)
+}
+
+// ConvertLegacyLevel returns the level that protocols 1 and 2 stored as level, which is not 0.
+func ConvertLegacyLevel(level uint8) NormLevel { return shortLevelOffset + NormLevel(level) }

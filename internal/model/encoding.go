@@ -22,8 +22,14 @@ type Encoding struct {
 	Metrics []Metric
 	// LegacyMetricNoise is nil, except in the replay of an earlier protocol.
 	LegacyMetricNoise *LegacyMetricNoise
-	// Round selects how the next model is rounded to a dtype of 16 bits.
-	Round uint64
+	// Round is the ledger's. AppliedRound counts the study's applied rounds with this one, and selects how the next
+	// model is rounded to a dtype of 16 bits. Round does that if AppliedRound is 0.
+	Round        uint64
+	AppliedRound uint64 `cbor:",omitempty"`
+	// Formats is the ledger's summary of the formats that the hospitals have reported with their levels.
+	Formats TensorFormats `cbor:",omitempty"`
+	// HasErrorTallies is set from protocol 6 on, except under differential privacy.
+	HasErrorTallies bool `cbor:",omitempty"`
 	// PrivacyUnit is set under differential privacy. NormLimit is then clip_norm, for all tensors alike.
 	PrivacyUnit differential.Unit `cbor:",omitempty"`
 	// ClipScale is clip_norm in the integers of an update, with differential.ScaleBits fraction bits.

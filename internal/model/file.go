@@ -205,6 +205,6 @@ const flatTensorName = "parameters"
 
 // isFlat reports a manifest of NewFlatManifest. It has no digits, so a benchmark's update is one integer a parameter.
 func (manifest *Manifest) isFlat() bool {
-	first := manifest.Tensors[0]
-	return len(manifest.Tensors) == 1 && first.Name == flatTensorName && first.DType == safetensors.F32
+	tensors := manifest.Tensors
+	return len(tensors) == 1 && tensors[0].Name == flatTensorName && tensors[0].DType == safetensors.F32
 }

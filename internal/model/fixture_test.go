@@ -63,7 +63,7 @@ func newPlainEncoding(normLimit float64, memberCount int) Encoding {
 var passedTest = NormTest{IsPassed: true}
 
 func encodeUpdate(manifest *Manifest, global, trained []byte, encoding Encoding, weight Weight) ([]int32, error) {
-	update := make([]int32, manifest.GetUpdateLength(nil))
+	update := make([]int32, manifest.GetEncodedLength(encoding))
 	_, err := manifest.EncodeUpdate(update, global, trained, encoding, weight, rand.NewChaCha8([32]byte{}))
 	return update, err
 }
@@ -72,7 +72,7 @@ func encodeUpdate(manifest *Manifest, global, trained []byte, encoding Encoding,
 func runRound(manifest *Manifest, global, trained []byte, encoding Encoding) (next []byte, clipping Clipping) {
 	random := rand.NewChaCha8([32]byte{})
 	count := uint64(encoding.MemberCount)
-	update := make([]int32, manifest.GetUpdateLength(nil))
+	update := make([]int32, manifest.GetEncodedLength(encoding))
 	aggregate := make([]int32, len(update))
 	for range count {
 		clipping = requireValue(manifest.EncodeUpdate(update, global, trained, encoding, Weight{1, count, 0}, random))
@@ -109,6 +109,8 @@ type testConsortium struct {
 	global   []byte
 	encoding Encoding
 	source   *rand.ChaCha8
+	// isInexact is the flag of the last round.
+	isInexact bool
 }
 
 func newTestConsortium(file []byte) *testConsortium {
@@ -118,21 +120,26 @@ func newTestConsortium(file []byte) *testConsortium {
 	}
 }
 
-// applyRound takes the next levels from the first workstation.
+// applyRound takes the next levels, and with tallies the next formats, from the first workstation.
 func (consortium *testConsortium) applyRound(trainedFiles ...[]byte) {
 	manifest := consortium.manifest
 	encoding := consortium.encoding
 	encoding.MemberCount = len(trainedFiles)
 	count := uint64(len(trainedFiles))
-	update := make([]int32, manifest.GetUpdateLength(nil))
+	update := make([]int32, manifest.GetEncodedLength(encoding))
 	aggregate := make([]int32, len(update))
 	for _, trained := range slices.Backward(trainedFiles) {
-		consortium.encoding.NormLevels = requireValue(manifest.EncodeUpdate(update, consortium.global, trained,
-			encoding, Weight{1, count, 0}, consortium.source)).Levels
+		clipping := requireValue(manifest.EncodeUpdate(update, consortium.global, trained, encoding,
+			Weight{1, count, 0}, consortium.source))
+		consortium.encoding.NormLevels = clipping.Levels
+		if encoding.HasErrorTallies {
+			consortium.encoding.Formats = clipping.Formats
+		}
 		for index, value := range update {
 			aggregate[index] += value
 		}
 	}
+	consortium.isInexact = manifest.IsInexact(aggregate, encoding, Weight{count, count, 0})
 	consortium.global, _ = manifest.ApplyAggregate(consortium.global, aggregate, encoding, Weight{count, count, 0},
 		passedTest)
 }

@@ -79,7 +79,7 @@ func truncateNearZero(integers []int32, differences, trained []float64, words []
 	for index := truncateNearZeroAVX2(differences, trained, margin); index < len(trained); index++ {
 		value := trained[index]
 		global := value - differences[index]
-		if value*value < global*margin && integers[index] < 0 {
+		if value*value < global*margin && integers[index] < 0 && value != 0 {
 			change := differences[index]
 			// The square of what this fall leaves of the global value is at least margin times the fall.
 			safeChange := max(change, -global*global/(float64(2*global)+margin))
@@ -104,6 +104,9 @@ func sumSquares(vector []int32) (high, low uint64) {
 	return high, low
 }
 
+// addDifference is an addition, but a difference of 0 keeps the sign of -0.
+func addDifference(value, difference float64) float64 { return value - (0 - difference) }
+
 // stopAtZero returns 0 for a next value that is beyond zero, as seen from global, by at most overshoot. Rounding alone
 // can take it there, although a mean never has a sign that all its terms lack. From 0, such terms are rounded without a
 // change of sign, and other terms move the value freely (journal/bug-decaying-values-became-negative.md).
@@ -121,7 +124,7 @@ func tryApplyF32(nextData, globalData []byte, sums []int32, unit, overshoot floa
 	global := safetensors.SplitElements[[4]byte](globalData, len(sums))[:len(sums)]
 	for index := tryApplyF32AVX2(next, global, sums, unit, overshoot); index < len(sums); index++ {
 		value := widenF32(&global[index])
-		value = stopAtZero(value, value+float64(float64(sums[index])*unit), overshoot)
+		value = stopAtZero(value, addDifference(value, float64(float64(sums[index])*unit)), overshoot)
 		if math.Float64bits(value)<<1 > math.Float64bits(math.MaxFloat32)<<1 {
 			return index
 		}
@@ -133,8 +136,8 @@ func tryApplyF32(nextData, globalData []byte, sums []int32, unit, overshoot floa
 // addSums adds sums times unit to values, and clamps the results to a magnitude of largest.
 func addSums(values []float64, sums []int32, unit, overshoot, largest float64) {
 	for index := addSumsAVX2(values, sums, unit, overshoot, largest); index < len(values); index++ {
-		value := stopAtZero(values[index], values[index]+float64(float64(sums[index])*unit), overshoot)
-		values[index] = clampValue(value, -largest, largest)
+		value := addDifference(values[index], float64(float64(sums[index])*unit))
+		values[index] = clampValue(stopAtZero(values[index], value, overshoot), -largest, largest)
 	}
 }
 

@@ -74,6 +74,12 @@ func clampVector(value, lowest, largest floatVector) floatVector {
 	return largest.Merge(value.Merge(lowest, value.GreaterEqual(lowest)), value.Greater(largest))
 }
 
+// addDifferenceVector is addDifference.
+func addDifferenceVector(value, difference floatVector) floatVector {
+	var zero archsimd.Int64x4
+	return value.Sub(zero.AsFloat64x4().Sub(difference))
+}
+
 // stopVectorAtZero is stopAtZero.
 func stopVectorAtZero(global, next, overshoot floatVector) floatVector {
 	var zero archsimd.Int64x4
@@ -161,7 +167,7 @@ func tryApplyF32AVX2(nextData, globalData [][4]byte, sums []int32, unit, oversho
 	magnitudeMask := archsimd.BroadcastUint64x4(math.MaxInt64)
 	for index, sum := range sumVectors {
 		value := global[index].ConvertToFloat64()
-		value = stopVectorAtZero(value, value.Add(sum.ConvertToFloat64().Mul(*units)), *overshoots)
+		value = stopVectorAtZero(value, addDifferenceVector(value, sum.ConvertToFloat64().Mul(*units)), *overshoots)
 		if value.AsUint64x4().And(magnitudeMask).AsFloat64x4().LessEqual(*largest).ToBits() != 1<<laneCount-1 {
 			break
 		}
@@ -182,8 +188,8 @@ func addSumsAVX2(values []float64, sums []int32, unit, overshoot, largest float6
 	upperBound := repeat(largest)
 	vectors := splitFloats(values)
 	for index, sum := range lanes.Split[archsimd.Int32x4](sums)[:len(vectors)] {
-		value := stopVectorAtZero(vectors[index], vectors[index].Add(sum.ConvertToFloat64().Mul(*units)), *overshoots)
-		vectors[index] = clampVector(value, *lowerBound, *upperBound)
+		value := addDifferenceVector(vectors[index], sum.ConvertToFloat64().Mul(*units))
+		vectors[index] = clampVector(stopVectorAtZero(vectors[index], value, *overshoots), *lowerBound, *upperBound)
 	}
 	archsimd.ClearAVXUpperBits()
 	return len(vectors) * laneCount

@@ -15,9 +15,6 @@ const (
 	// maxInitialElementCount is the most elements that count in the level of a tensor without reports. The norm of all
 	// values of a large tensor would leave no resolution for a small step.
 	maxInitialElementCount = 4096
-	// maxSharedLevelExcess is the most by which a level that several tensors share exceeds that of one's values. With
-	// the factor of so many tensors, that one can still grow over 1,000 times in a round.
-	maxSharedLevelExcess = 4
 	// statisticsShare is the part of a fixed norm limit that statistics use if they change by Encoding.StatisticsLimit.
 	statisticsShare = 0.5
 	// minReferenceVariance is BatchNorm's usual epsilon. It lets a tensor of zeros grow.
@@ -43,10 +40,11 @@ func (manifest *Manifest) ListNormLimits(global []byte, encoding Encoding) (map[
 }
 
 // GetMaxNormLimit returns the fixed limit or else the largest adaptive one, which is 0 until some tensor has a level.
+// A tensor without a level counts with the largest that listLimits can give it.
 func (manifest *Manifest) GetMaxNormLimit(encoding Encoding) float64 {
-	limit := 0.0
+	limit, maxLevel := 0.0, encoding.NormLevels.getMax()
 	for index, factor := range manifest.listLimitFactors(encoding) {
-		limit = max(limit, factor*encoding.NormLevels.GetLevel(index).getNorm())
+		limit = max(limit, factor*cmp.Or(encoding.NormLevels.GetLevel(index), maxLevel).getNorm())
 	}
 	return cmp.Or(encoding.NormLimit, limit)
 }
@@ -78,21 +76,11 @@ func (manifest *Manifest) listLimits(globalTensors [][]byte, encoding Encoding) 
 	firstLevelDecrease := manifest.getFirstLevelDecrease(encoding)
 	for index, spec := range manifest.Tensors {
 		level := encoding.NormLevels.GetLevel(index)
-		isShared := index >= maxLevelCount || index+maxLevelCount < len(manifest.Tensors)
-		switch {
-		case !spec.isEncoded():
-		case level == 0:
+		if spec.isEncoded() && level == 0 {
 			// Without reports, the only known scale is that of the tensor's values. A frozen tensor never gets a level,
 			// so maxLevel keeps a faulty workstation from changing it by more than the trained ones.
 			level = min(spec.computeValueLevel(globalTensors[index]), maxLevel)
 			level -= min(level-1, firstLevelDecrease)
-		case isShared:
-			// The level may be that of a tensor in a much larger unit, which would leave this one no resolution.
-			maxSharedLevel := spec.computeValueLevel(globalTensors[index]) + maxSharedLevelExcess
-			if spec.computeNorm(globalTensors[index]) == 0 {
-				maxSharedLevel += maxSharedLevelExcess // Zeros say nothing about the unit.
-			}
-			level = min(level, maxSharedLevel)
 		}
 		limits[index] = factors[index] * level.getNorm()
 	}

@@ -48,29 +48,11 @@ func TestOnlyTheLargestTensorIsClippedUnlessTheLimitIsFixed(t *testing.T) {
 	}
 }
 
-func TestTensorsBeyondTheLevelCountShareLevels(t *testing.T) {
-	buildModel := func(last float64) []byte {
-		var tensors []safetensors.Tensor
-		for index := range maxLevelCount {
-			tensors = append(tensors, newF32(strconv.Itoa(index), last/1e4))
-		}
-		return buildFile(nil, append(tensors, newF32(strconv.Itoa(maxLevelCount), last))...)
-	}
-	manifest, global := inferModel(buildModel(0))
-	encoding := newPlainEncoding(0, 1)
-	_, clipping := runRound(manifest, global, buildModel(1e4), encoding)
-	encoding.NormLevels = requireValue(clipping.Levels, clipping.Levels.Validate())
-	if _, clipping := runRound(manifest, global, buildModel(1e4), encoding); clipping.Factor != 1 {
-		t.Errorf("the clipping factors are %v, expected none", clipping.TensorFactors)
-	}
-	checkError(t, append(clipping.Levels, 1).Validate(), "2049 norm levels")
-	checkError(t, NormLevels{MaxNormLevel + 1}.Validate(), "up to 170")
-}
-
 func TestMedianLevelIsWeightedAndIgnoresUnchangedTensors(t *testing.T) {
 	manifest, _ := inferModel(buildFile(nil, newF32("a", 0), newF32("b", 0), newF32("c", 0)))
 	actual := manifest.ComputeMedianLevels([]NormReport{
-		{NormLevels{30, 20}, 4}, {NormLevels{31, 21}, 10}, {NormLevels{MaxNormLevel}, 20}, {NormLevels{36, 0}, 860},
+		{NormLevels{30, 20}, nil, 4}, {NormLevels{31, 21}, nil, 10}, {NormLevels{MaxNormLevel}, nil, 20},
+		{NormLevels{36, 0}, nil, 860},
 	})
 	if expected := (NormLevels{36, 21, 0}); !slices.Equal(actual, expected) {
 		t.Errorf("levels=%d, expected %d", actual, expected)
@@ -91,21 +73,60 @@ func TestFirstLimitResolvesASmallStepOfALargeTensor(t *testing.T) {
 	}
 }
 
-// The first tensor has differences of 10⁹, and shares its level with the last one.
-func TestTensorThatSharesAHugeLevelKeepsItsResolution(t *testing.T) {
+// The first tensor has differences of 10⁹. Up to protocol 5 it shared its level with the last one.
+func TestEachOfManyTensorsHasItsOwnLevel(t *testing.T) {
 	disableF32Digits(t)
 	buildModel := func(variance, weight float64) []byte {
 		tensors := []safetensors.Tensor{newF32("0", variance)}
-		for index := 1; index < maxLevelCount; index++ {
+		for index := 1; index < SharedLevelCount; index++ {
 			tensors = append(tensors, newF32(strconv.Itoa(index), 1))
 		}
-		return buildFile(nil, append(tensors, newF32(strconv.Itoa(maxLevelCount), weight))...)
+		return buildFile(nil, append(tensors, newF32(strconv.Itoa(SharedLevelCount), weight, -1e3))...)
 	}
-	consortium := newTestConsortium(buildModel(5e9, 0.3))
-	for _, weight := range []float64{0.5, 1, 1.9} {
+	consortium := newTestConsortium(buildModel(5e9, 0))
+	for _, weight := range []float64{1e-6, 2e-6, 3e-6} {
 		consortium.applyRound(buildModel(4e9, weight), buildModel(6e9, weight))
 	}
-	if actual := readValues(consortium.global, strconv.Itoa(maxLevelCount))[0]; math.Abs(actual-1.9) > 0.001 {
-		t.Errorf("weight=%g, expected 1.9", actual)
+	if actual := readValues(consortium.global, strconv.Itoa(SharedLevelCount))[0]; math.Abs(actual-3e-6) > 1e-9 {
+		t.Errorf("weight=%g, expected 3e-6", actual)
+	}
+}
+
+func TestLevelsHaveOneEncodingAndBoundedSize(t *testing.T) {
+	var levels, decoded NormLevels
+	for level := range MaxNormLevel + 1 {
+		levels = append(levels, level)
+	}
+	err := decoded.UnmarshalBinary(requireValue(levels.MarshalBinary()))
+	if err != nil || !slices.Equal(decoded, levels) {
+		t.Errorf("decoded=%d with error %v, expected each level", decoded, err)
+	}
+	if data := requireValue(NormLevels{0, UnitNormLevel}.MarshalBinary()); !slices.Equal(data, []byte{0, 41}) {
+		t.Errorf("data=%d, expected the bytes [0 41] of protocol 5", data)
+	}
+	checkError(t, make(NormLevels, MaxLevelCount+1).Validate(), "10001 norm levels")
+	checkError(t, make(TensorFormats, MaxLevelCount+1).Validate(), "10001 tensor formats")
+	checkError(t, NormLevels{MaxNormLevel + 1}.Validate(), "up to 802")
+}
+
+func FuzzNormLevels(f *testing.F) {
+	for _, data := range [][]byte{{0, 41, 169}, {170, 1}, {170, 0}, {171, 145}, {255}} {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var levels NormLevels
+		if levels.UnmarshalBinary(data) == nil && !slices.Equal(requireValue(levels.MarshalBinary()), data) {
+			t.Errorf("%d decodes to %d, which has another encoding", data, levels)
+		}
+	})
+}
+
+// A small tensor without a level thaws beside a large one.
+func TestMaxNormLimitCoversATensorWithoutALevel(t *testing.T) {
+	manifest, global := inferModel(buildFile(nil, newF32("head", make([]float64, 1<<20)...), newF32("scale", 1, 1)))
+	encoding := Encoding{NormLevels: NormLevels{UnitNormLevel, 0}}
+	limits := requireValue(manifest.ListNormLimits(global, encoding))
+	if actual := manifest.GetMaxNormLimit(encoding); actual != limits["scale"] {
+		t.Errorf("norm_limit=%g, expected the largest of %v", actual, limits)
 	}
 }

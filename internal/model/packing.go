@@ -40,25 +40,33 @@ type packedRange struct {
 
 // countPackedCoordinates leaves out a tensor with digits, normalization statistics, and the end of a tensor that fills
 // no block of the rotation. Those are few, and often need more precision.
-func (encoding Encoding) countPackedCoordinates(spec TensorSpec, role tensorRole, digits tensorDigits) int {
-	if !encoding.IsPacked || !spec.isEncoded() || spec.Rule == Summed ||
-		role != roleWeight || digits != (tensorDigits{}) {
+func (encoding Encoding) countPackedCoordinates(spec TensorSpec, role tensorRole, hasDigits bool) int {
+	if !encoding.IsPacked || !spec.isEncoded() || spec.Rule == Summed || role != roleWeight || hasDigits {
 		return 0
 	}
 	return spec.CountElements() / minBlockLength * minBlockLength
 }
 
-// NewPacking reads the field IsPacked of encoding.
+// NewPacking depends on IsPacked and on the digits that encoding requests.
 func (manifest *Manifest) NewPacking(encoding Encoding) (packing Packing) {
 	if !encoding.IsPacked {
 		return Packing{}
 	}
+	requests, requestedLength := manifest.listDigitRequests(encoding)
+	if !manifest.areDigitsFew(requestedLength) {
+		return Packing{} // The scale of a packed round has no room for their budgets.
+	}
 	roles := manifest.listRoles()
-	digits := manifest.listDigits(Budgets{})
+	digits := manifest.listClassDigits(Budgets{})
+	isRequested := make([]bool, len(manifest.Tensors))
+	for _, request := range requests {
+		isRequested[request.tensorIndex] = true
+	}
 	packing.packedCounts = make([]int, len(manifest.Tensors))
 	var element, coordinate int
 	for index, spec := range manifest.Tensors {
-		count := encoding.countPackedCoordinates(spec, roles[index], digits[index])
+		hasDigits := digits[index] != tensorDigits{} || isRequested[index]
+		count := encoding.countPackedCoordinates(spec, roles[index], hasDigits)
 		if count > 0 {
 			packing.packedCounts[index] = count
 			packing.ranges = append(packing.ranges, packedRange{element, element + count/2, coordinate})

@@ -1,6 +1,9 @@
 package model
 
-import "math"
+import (
+	"math"
+	"math/rand/v2"
+)
 
 // TensorReport describes the update of one averaged tensor. Differences are trained - global.
 type TensorReport struct {
@@ -14,8 +17,8 @@ type TensorReport struct {
 	NormLimit float64 `json:"norm_limit"`
 	// Resolution is the difference that one integer unit represents for this workstation.
 	Resolution float64 `json:"resolution"`
-	// IsPacked marks a tensor with packed coordinates. RoundingError is then the squared error of those over the
-	// tensor's squared norm, after clipping, in one encoding. It is 0 in any other tensor.
+	// IsPacked marks a tensor with packed coordinates. RoundingError is then its squared error over its
+	// squared norm, after clipping, in one encoding. It is 0 in any other tensor.
 	IsPacked      bool    `json:"packed,omitempty"`
 	RoundingError float64 `json:"rounding_error,omitempty"`
 	// IsUnchanged marks a tensor without a difference. The rule Kept saves its upload.
@@ -36,20 +39,21 @@ func (manifest *Manifest) ReportUpdate(
 	var clipping Clipping
 	err = update.measureTensors()
 	if err == nil {
-		update.clipTensors()
-		clipping = update.describeClipping()
+		clipping, err = update.encode(make([]int32, manifest.GetEncodedLength(encoding)), rand.NewChaCha8([32]byte{}))
 	}
 	var reports []TensorReport
-	for index, tensor := range update.tensors {
+	for _, tensor := range update.tensors {
 		if !tensor.isEncoded() {
 			continue
 		}
 		report := tensor.reportDifferences()
-		report.Resolution = tensor.limit / update.budgets.getScale(weight) * tensor.digits.getLowestUnit()
-		report.IsPacked = update.budgets.packing.GetPackedCount(index) > 0
+		report.Resolution = tensor.limit / update.budgets.getScale(weight) * tensor.step.digits.getLowestUnit()
+		report.IsPacked = tensor.isPacked
 		if err == nil {
 			report.Norm = math.Sqrt(tensor.squaredNorm)
-			report.RoundingError = update.measureRoundingError(index)
+			if tensor.isPacked && tensor.squaredNorm > 0 {
+				report.RoundingError = tensor.squaredError / tensor.squaredNorm
+			}
 		}
 		reports = append(reports, report)
 	}

@@ -80,7 +80,7 @@ func (update *update) clipBlocks() {
 		}
 	}
 	for index := range update.tensors {
-		if tensor := &update.tensors[index]; isLimitFixed && !tensor.isStatistic {
+		if tensor := &update.tensors[index]; isLimitFixed && tensor.role == roleWeight {
 			tensor.factor = min(tensor.factor, commonFactor)
 		}
 	}
@@ -133,26 +133,16 @@ func rotateBack(values []int32) (factor float64) {
 	return math.Sqrt(float64(len(values)))
 }
 
-// measureRoundingError returns TensorReport.RoundingError.
-func (update *update) measureRoundingError(tensorIndex int) float64 {
-	tensor := &update.tensors[tensorIndex]
-	if tensor.maxBlockMeanSquare == 0 {
-		return 0
-	}
-	unit := tensor.limit / update.budgets.getScale(update.weight) / tensor.factor
-	packing, source := update.budgets.packing, prg.NewWordStream([32]byte{})
-	buffer := make([]int32, maxBlockLength)
-	squaredError := 0.0
-	for _, block := range packing.splitBlocks([]chunk{{tensorIndex, 0, packing.GetPackedCount(tensorIndex), 0}}) {
-		integers := buffer[:block.end-block.start]
-		update.roundBlock(integers, block, source)
-		resolution := unit / rotateBack(integers)
-		tensor.forEachTile(block.start, block.end, func(start int, differences, _ []float64) {
-			addSums(differences, integers[start-block.start:], -resolution, 0, math.MaxFloat64)
-			squaredError += sumFloatSquares(differences)
-		})
-	}
-	return squaredError / tensor.squaredNorm
+// measureBlock is measureTile for a block.
+func (tensor *tensorUpdate) measureBlock(step tensorStep, block chunk, integers []int32) (squaredError float64) {
+	buffer := blockPool.Get().(*[maxBlockLength]int32)
+	defer blockPool.Put(buffer)
+	rotated := buffer[:copy(buffer[:], integers)]
+	step.resolution /= rotateBack(rotated)
+	tensor.forEachTile(block.start, block.end, func(start int, differences, _ []float64) {
+		squaredError += step.measureTile(differences, start, rotated[start-block.start:], nil)
+	})
+	return squaredError
 }
 
 func multiplySigns(values, signs []int32) {

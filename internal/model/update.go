@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -28,28 +27,39 @@ type tensorUpdate struct {
 	tensorSummary
 	// global is nil if trained holds differences.
 	global, trained []byte
-	isStatistic     bool
-	// limit is as in ListNormLimits, and factor multiplies the differences.
-	limit, factor float64
-	elementLimits elementLimits
-	digits        tensorDigits
+	role            tensorRole
+	isPacked        bool
+	// limit is as in ListNormLimits, and factor multiplies the differences. limitFactor is from listLimitFactors, or 0
+	// under a fixed limit.
+	limit, factor, limitFactor float64
+	// step decodes the workstation's own integers.
+	step tensorStep
+	// defaultFractionBits is the precision of the digits that the tensor has without a request.
+	defaultFractionBits int
 	// maxBlockMeanSquare is the largest mean square of the differences in a packed block.
 	maxBlockMeanSquare float64
-	// minResolvedValue is the least magnitude of an F64 value whose error bound is 1% of it, and 0 for other dtypes.
-	minResolvedValue float64
+	roundingError
+	// errorTally and hasUnresolvedValue are the results of checkTensors.
+	errorTally         float64
+	hasUnresolvedValue bool
 }
+
+// minSquaredNorm is the least that no underflow of the squares has distorted.
+const minSquaredNorm = 0x1p-900
 
 // tensorSummary is the result of the first pass over a tensor or a chunk.
 type tensorSummary struct {
-	// squaredNorm is that of the differences. In clippingSquaredNorm, each is divided by its share in elementLimits.
-	squaredNorm, clippingSquaredNorm float64
-	// hasNegativeValue refers to the trained values, and hasUnresolvedValue to those that have changed.
-	hasNegativeValue, hasUnresolvedValue bool
+	// squaredNorm is that of the differences. With hasTinyDifference, a tile has changed by less than minSquaredNorm.
+	squaredNorm       float64
+	hasTinyDifference bool
+	// hasNegativeValue refers to the trained values.
+	hasNegativeValue bool
+	values           valueRange
 }
 
 // EncodeUpdate clips the update from the canonical file global to the safetensors file trained, and writes integers
-// within the budget of weight to destination, whose length must be GetUpdateLength. random must be secret. It refuses a
-// file that does not match the manifest or has a non-finite value. After an error, the content of destination is
+// within the budget of weight to destination, whose length must be GetEncodedLength. random must be secret. It refuses
+// a file that does not match the manifest or has a non-finite value. After an error, the content of destination is
 // unspecified.
 func (manifest *Manifest) EncodeUpdate(
 	destination []int32, global, trained []byte, encoding Encoding, weight Weight, random io.Reader,
@@ -57,7 +67,7 @@ func (manifest *Manifest) EncodeUpdate(
 	if encoding.HasNoise() {
 		return Clipping{}, errors.New("the encoding has differential privacy, which needs EncodeNoisyUpdate")
 	}
-	count := manifest.GetUpdateLength(encoding.Metrics)
+	count := manifest.GetEncodedLength(encoding)
 	if len(destination) != count {
 		return Clipping{}, fmt.Errorf("len(destination)=%d, expected %d", len(destination), count)
 	}
@@ -71,6 +81,11 @@ func (manifest *Manifest) EncodeUpdate(
 	if err := update.measureTensors(); err != nil {
 		return Clipping{}, err
 	}
+	return update.encode(destination, random)
+}
+
+// encode follows measureTensors.
+func (update *update) encode(destination []int32, random io.Reader) (Clipping, error) {
 	update.clipTensors()
 	if err := update.drawMetricIntegers(destination, random); err != nil {
 		return Clipping{}, err
@@ -78,7 +93,9 @@ func (manifest *Manifest) EncodeUpdate(
 	if err := update.drawIntegers(destination, random); err != nil {
 		return Clipping{}, err
 	}
-	return update.describeClipping(), nil
+	formats := update.checkTensors()
+	update.writeErrorTallies(destination)
+	return update.describeClipping(formats), nil
 }
 
 func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding, weight Weight) (*update, error) {
@@ -106,17 +123,17 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 	tensors := make([]tensorUpdate, len(manifest.Tensors))
 	roles := manifest.listRoles()
 	budgets := manifest.NewBudgets(encoding)
-	digits := manifest.listDigits(budgets)
-	for index, limit := range manifest.listLimits(globalTensors, encoding) {
+	classDigits := manifest.listClassDigits(budgets)
+	limitFactors := make([]float64, len(tensors))
+	if encoding.NormLimit == 0 {
+		limitFactors = manifest.listLimitFactors(encoding)
+	}
+	for index, step := range manifest.listSteps(globalTensors, encoding, budgets, budgets.getScale(weight)) {
 		tensors[index] = tensorUpdate{
 			TensorSpec: manifest.Tensors[index], global: globalTensors[index], trained: trainedTensors[index],
-			isStatistic: roles[index] != roleWeight, limit: limit, digits: digits[index],
-			elementLimits: encoding.newElementLimits(manifest.Tensors[index], roles[index], globalTensors[index],
-				limit, digits[index]),
-		}
-		if tensors[index].DType == safetensors.F64 {
-			tensors[index].minResolvedValue = 100 * digits[index].getMaxOvershoot(encoding.MemberCount) * limit /
-				float64(budgets.scale)
+			role: roles[index], isPacked: budgets.packing.GetPackedCount(index) > 0, limit: step.limit,
+			limitFactor: limitFactors[index], step: step, defaultFractionBits: classDigits[index].getFractionBits(),
+			tensorSummary: tensorSummary{values: newValueRange()},
 		}
 	}
 	return &update{
@@ -163,14 +180,14 @@ func (update *update) measureTensors() error {
 	for index, summary := range summaries {
 		tensor := &update.tensors[chunks[index].tensorIndex]
 		tensor.squaredNorm += summary.squaredNorm
-		tensor.clippingSquaredNorm += summary.clippingSquaredNorm
+		tensor.hasTinyDifference = tensor.hasTinyDifference || summary.hasTinyDifference
+		tensor.values.addRange(summary.values)
 		tensor.hasNegativeValue = tensor.hasNegativeValue || summary.hasNegativeValue
 		if chunk := chunks[index]; update.budgets.packing.isBlock(chunk) {
 			meanSquare := summary.squaredNorm / float64(chunk.end-chunk.start)
 			tensor.maxBlockMeanSquare = max(tensor.maxBlockMeanSquare, meanSquare)
 		}
-		tensor.hasUnresolvedValue = tensor.hasUnresolvedValue || summary.hasUnresolvedValue
-		if total += summary.clippingSquaredNorm; !isFinite(total) {
+		if total += summary.squaredNorm; !isFinite(total) {
 			return tensor.newNonFiniteError(chunks[index])
 		}
 	}
@@ -178,21 +195,16 @@ func (update *update) measureTensors() error {
 }
 
 func (tensor *tensorUpdate) measureChunk(chunk chunk) (summary tensorSummary) {
+	summary.values = newValueRange()
 	tensor.forEachTile(chunk.start, chunk.end, func(_ int, differences, trained []float64) {
 		summary.hasNegativeValue = summary.hasNegativeValue ||
 			slices.ContainsFunc(trained, func(value float64) bool { return value < 0 })
 		squaredNorm := sumFloatSquares(differences)
 		summary.squaredNorm += squaredNorm
-		if tensor.elementLimits.areUnequal() {
-			tensor.elementLimits.scaleToTensorLimit(differences, trained)
-			squaredNorm = sumFloatSquares(differences)
-		}
-		summary.clippingSquaredNorm += squaredNorm
-		for index := 0; index < len(trained) && tensor.minResolvedValue > 0; index++ {
-			if differences[index] != 0 && trained[index] != 0 && math.Abs(trained[index]) < tensor.minResolvedValue {
-				summary.hasUnresolvedValue = true
-			}
-		}
+		summary.hasTinyDifference = summary.hasTinyDifference || squaredNorm < minSquaredNorm &&
+			tensor.DType == safetensors.F64 &&
+			slices.ContainsFunc(differences, func(difference float64) bool { return difference != 0 })
+		summary.values.addTile(differences, trained, tensor.isPacked)
 	})
 	return summary
 }

@@ -154,7 +154,7 @@ func TestNextModelIsBitIdentical(t *testing.T) {
 	}
 	scaled, _ := manifest.ApplyAggregate(global, update, encoding, weight,
 		NormTest{Norm: 13, Budget: 11, IsPassed: true})
-	const expected = "624226e05717529f2f25995b928b93d33678f7bbb15af13b9bbc6afc9fcf1a2a"
+	const expected = "36fa4e26559621d99f00e7c48dbbc5ec98e927f63e5c9654f871414a806b445d"
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(next, scaled...))); actual != expected {
 		t.Errorf("digest=%s, expected %s", actual, expected)
 	}

@@ -111,9 +111,8 @@ func TestRoundWithTooSmallLimitsIsRepeatedWithoutARelease(t *testing.T) {
 	runClippedRound(t, cluster, true, 3)
 	setNorms(cluster, 2048, 1000, 1000, 1000, 1)
 	runRoundWithNorms(t, cluster, 2048, 1000, 1000, 1000, 1)
-	// Later reports raise the limit by at most 16.
+	// One repetition reaches the reports.
 	setNorms(cluster, 2048, 1e5, 1e5, 1e5, 1e5)
-	runClippedRound(t, cluster, true, 4)
 	runClippedRound(t, cluster, true, 4)
 	setNorms(cluster, 1<<18, 1e5, 1e5, 1e5, 1e5)
 	runRoundWithNorms(t, cluster, 1<<18)

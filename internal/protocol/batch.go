@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
@@ -104,8 +105,15 @@ type BatchManifest struct {
 	ClippedMembers Bitmap `cbor:",omitempty"`
 	// NormLevels is the median of all reports that the gateway has received from its own hospital in this round.
 	NormLevels model.NormLevels `cbor:",omitempty"`
+	// TensorFormats is the median of the formats in those reports.
+	TensorFormats model.TensorFormats `cbor:",omitempty"`
 	// Provenances is parallel to the members, or empty if that of each is zero.
 	Provenances []Provenance `cbor:",omitempty"`
+}
+
+// ValidateReport checks NormLevels and TensorFormats.
+func (manifest *BatchManifest) ValidateReport() error {
+	return errors.Join(manifest.NormLevels.Validate(), manifest.TensorFormats.Validate())
 }
 
 // ComputeBinding returns the batch binding that the member at index signs. challenge is that of the commitment.

@@ -32,7 +32,7 @@ type ModelStep struct {
 
 // EstimateAggregateSize returns about the bytes of the packed aggregate.
 func (step *ModelStep) EstimateAggregateSize(manifest *model.Manifest) int {
-	return rice.EstimateSize(manifest.GetUpdateLength(step.Encoding.Metrics), step.Test.Norm)
+	return rice.EstimateSize(manifest.GetEncodedLength(step.Encoding), step.Test.Norm)
 }
 
 // Apply repeats the step, overwrites base with the result, and verifies its digests. aggregate must be 4-byte aligned.

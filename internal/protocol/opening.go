@@ -23,8 +23,9 @@ type Opening struct {
 	Manifest  model.Manifest
 	Model     wire.Digest
 	IsPaused  bool
-	// NormLevels is the argument of Settings.GetEncoding.
-	NormLevels model.NormLevels `cbor:",omitempty"`
+	// NormLevels and TensorFormats are the arguments of Settings.GetRoundEncoding.
+	NormLevels    model.NormLevels    `cbor:",omitempty"`
+	TensorFormats model.TensorFormats `cbor:",omitempty"`
 	// AppliedRoundCount is the number of rounds that have trained Model.
 	AppliedRoundCount uint64                   `cbor:",omitempty"`
 	Configuration     membership.Configuration `cbor:",omitempty"`
@@ -95,17 +96,23 @@ func (opening *Opening) GetLayout() dispersal.Layout {
 
 // GetUpdateLength returns the number of integers in an update.
 func (opening *Opening) GetUpdateLength() int {
-	return opening.Settings.GetUpdateLength(&opening.Manifest)
+	return opening.Manifest.GetEncodedLength(opening.GetOpenEncoding(0))
 }
 
 // GetVectorLength returns the number of field elements in a masked update, which is less in a packed round.
 func (opening *Opening) GetVectorLength() int {
-	return opening.Settings.GetVectorLength(&opening.Manifest)
+	packing := opening.Manifest.NewPacking(opening.GetOpenEncoding(0))
+	return opening.GetUpdateLength() - packing.CountPackedCoordinates()/2
+}
+
+// GetOpenEncoding returns what the opening fixes of the encoding, for a roster of memberCount.
+func (opening *Opening) GetOpenEncoding(memberCount int) model.Encoding {
+	return opening.Settings.GetRoundEncoding(opening.NormLevels, opening.TensorFormats, memberCount)
 }
 
 // GetEncoding returns the encoding of the updates of roster.
 func (opening *Opening) GetEncoding(roster *Roster) model.Encoding {
-	encoding := opening.Settings.GetEncoding(opening.NormLevels, len(roster.Members))
+	encoding := opening.GetOpenEncoding(len(roster.Members))
 	encoding.ScaleLimit = roster.ScaleLimit
 	encoding.ClipScale = roster.ClipScale
 	return encoding

@@ -119,6 +119,8 @@ type Result struct {
 	// OptimizerState is auditlog.RoundResult.OptimizerStateDigest.
 	OptimizerState wire.Digest      `cbor:",omitzero"`
 	MetricSums     model.MetricSums `cbor:",omitzero"`
+	// IsInexact is as in auditlog.RoundResult.
+	IsInexact bool `cbor:",omitempty"`
 }
 
 // Equivocation accuses Offender of two conflicting proposals or votes in View. The ledger verifies Evidence.

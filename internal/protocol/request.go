@@ -135,8 +135,9 @@ type Request struct {
 	KnownSizes []int64 `cbor:",omitempty"`
 	// KnownSize makes a light gateway ask further validators before it answers GetCheckpoint with a smaller checkpoint.
 	KnownSize int64 `cbor:",omitempty"`
-	// NormLevels is model.NormReport.Levels. Only BeginUpload at the own hospital has it.
-	NormLevels model.NormLevels `cbor:",omitempty"`
+	// NormLevels and TensorFormats are those of model.NormReport. Only BeginUpload at the own hospital has them.
+	NormLevels    model.NormLevels    `cbor:",omitempty"`
+	TensorFormats model.TensorFormats `cbor:",omitempty"`
 	// IsRepeated states in BeginUpload that the submission began before the deadline, and that no other gateway is
 	// working on it. Each gateway then takes it once after the deadline.
 	IsRepeated bool `cbor:",omitempty"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/secagg/layerproof"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -13,6 +14,8 @@ var (
 	scalarLimits = wire.Limits{MaxBytes: 4 << 10, MaxItemCount: 16}
 	// countersignLimits adds the evidence of two mask layers.
 	countersignLimits = wire.Limits{MaxBytes: scalarLimits.MaxBytes + layerproof.EvidenceSizeBytes, MaxItemCount: 16}
+	// reportLimits adds a level of up to two bytes and a format for each tensor.
+	reportLimits = wire.Limits{MaxBytes: 1<<10 + 3*model.MaxLevelCount, MaxItemCount: scalarLimits.MaxItemCount}
 	// MemberRequestLimits holds each request of a key other than the validator's own. The largest is a check-in with
 	// one ciphertext for each validator.
 	MemberRequestLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxValidators}
@@ -34,7 +37,7 @@ var requestTypes = map[Operation]requestType{
 	GetOpening:    {scalarLimits, listOpeningArguments},
 	SubmitCheckIn: {MemberRequestLimits, listCheckIn},
 	GetRoster:     {scalarLimits, listRound},
-	BeginUpload:   {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.NormLevels, &r.IsRepeated} }},
+	BeginUpload:   {reportLimits, listUploadArguments},
 	FinishUpload:  {scalarLimits, listRound},
 	Countersign:   {countersignLimits, listCountersignature},
 	GetReceipt:    {scalarLimits, listRound},
@@ -60,6 +63,10 @@ var requestTypes = map[Operation]requestType{
 	CheckArtifact:    {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest} }},
 
 	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
+}
+
+func listUploadArguments(request *Request) []any {
+	return []any{&request.Round, &request.NormLevels, &request.IsRepeated, &request.TensorFormats}
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }

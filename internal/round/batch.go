@@ -98,7 +98,7 @@ func (context *Context) CheckBatchMembers(roster *Roster, manifest *protocol.Bat
 	if count := len(manifest.Provenances); count != 0 && count != len(members) {
 		return fmt.Errorf("batch has %d provenances, expected 0 or %d", count, len(members))
 	}
-	if err := manifest.NormLevels.Validate(); err != nil {
+	if err := manifest.ValidateReport(); err != nil {
 		return err
 	}
 	fingerprintBytes := 0

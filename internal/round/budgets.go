@@ -14,7 +14,7 @@ import (
 // assignBudgets completes a roster that has its members, their weights and its mask layers.
 func (roster *Roster) assignBudgets(context *Context) {
 	study := context.Study
-	encoding := study.Settings.GetEncoding(nil, len(roster.Members))
+	encoding := context.getOpenEncoding(len(roster.Members))
 	newBudgets := study.Manifest.NewBudgets
 	maxBatchBudget := uint64(layerproof.MaxBatchBudget)
 	batchSize := membership.MaxBatchSize

@@ -7,14 +7,29 @@ import (
 	"tavora.example/fedledger/internal/wire/canonical"
 )
 
-var errLimitsTooSmall = errors.New("the limits were too small for most updates, so the next round has larger ones")
+var (
+	errLimitsTooSmall   = errors.New("the limits were too small for most updates, so the next round has larger ones")
+	errEncodingUnsuited = errors.New("the limits or digits did not fit the updates, so the next round has the " +
+		"reported ones")
+)
 
-// repeatRound aborts a round for which decideNormLevels has raised the limits.
+// repeatRound aborts a round for which decideNormLevels has changed the encoding.
 func (state *State) repeatRound() {
+	reason := errEncodingUnsuited
+	if state.Snapshot.IsBeforeProtocol6() {
+		reason = errLimitsTooSmall
+	}
 	state.endRound(auditlog.RoundResult{
-		Outcome: auditlog.OutcomeAborted, AbortReason: canonical.FormatError(errLimitsTooSmall),
+		Outcome: auditlog.OutcomeAborted, AbortReason: canonical.FormatError(reason),
 		ModelDigest: state.StudyState.Model, IsRepeated: true,
 	})
+}
+
+// isRepeatedBy reports whether the next round of the ended round's study, which is next, takes the same updates.
+func (state *State) isRepeatedBy(next StudyView) bool {
+	// A new model or a rollback resets RepetitionCount, which is 0 before protocol 6.
+	return state.Result.IsRepeated && next.RepetitionCount > 0 && !next.Membership.Settings.IsDifferential() &&
+		next.Membership.TermsDigest == state.Study.TermsDigest
 }
 
 // getAdjustedWeight returns auditlog.Contribution.Weight for workstation, which is on the roster.

@@ -100,6 +100,7 @@ func (state *State) countResultVote(author identity.ValidatorIndex, result proto
 		state.endRound(auditlog.RoundResult{
 			Outcome: auditlog.OutcomePublished, AggregateDigest: result.Aggregate, ModelDigest: result.Model,
 			IsModelApplied: result.IsModelApplied, Seed: result.Seed, AggregateNorm: result.AggregateNorm,
+			IsInexact:  result.IsInexact,
 			NormBudget: state.GetClosure().Budget, NormLimit: auditlog.FormatDecimal(state.GetNormLimit()),
 			OptimizerStateDigest: result.OptimizerState,
 			Evaluation:           state.evaluateModel(&result), IsInvestigated: trigger != "",

@@ -100,7 +100,7 @@ func (round earlierRound) executePayload(payload *protocol.Payload) {
 		// No earlier batch has levels, so the current rule repeats no round.
 		state.executePayload(payload)
 		if state.Phase == protocol.PhaseRecovery {
-			state.nextNormLevels = state.Study.Manifest.BuildNormLevels(round.adaptLevel)
+			state.nextEncoding.Levels = state.Study.Manifest.MergeSharedLevels().BuildNormLevels(round.adaptLevel)
 		}
 	default:
 		state.executePayload(payload)

@@ -22,10 +22,11 @@ func (state *State) advanceModel(next *StudyState) {
 	next.Models = state.listModelsWithResult()
 	state.markBestModel(next.Models)
 	next.Evaluation = state.evaluation
-	next.NormLevels = state.computeNextNormLevels()
+	next.setAdaptiveEncoding(state.computeNextEncoding())
 	if result.Outcome == auditlog.OutcomePublished {
 		next.Published = append(slices.Clip(next.Published), PublishedRound{
-			state.Domain.Round, result.AggregateDigest, result.ModelDigest, getMaxArtifactBytes(state.Membership),
+			state.Domain.Round, result.AggregateDigest, result.ModelDigest,
+			max(getMaxArtifactBytes(state.Membership), state.getAggregateBytes()),
 		})
 	}
 	if !result.IsModelApplied {
@@ -49,7 +50,7 @@ func (state *State) applyModelChanges(next StudyView, previous *membership.Setti
 	if replacement != nil {
 		added := state.appendReplacement(next, replacement)
 		next.Model = added.Digest
-		next.NormLevels = added.NormLevels
+		next.setAdaptiveEncoding(AdaptiveEncoding{Levels: added.NormLevels})
 		next.OptimizerState = added.OptimizerState
 		next.Steps = nil
 		algorithm = added.Optimizer.Algorithm
@@ -83,7 +84,7 @@ func (state *State) listModelsWithResult() []protocol.RetainedModel {
 	if result.IsModelApplied {
 		last := &models[len(models)-1]
 		last.AppliedRoundCount = state.getCurrentModel().AppliedRoundCount + 1
-		last.NormLevels = state.computeNextNormLevels()
+		last.NormLevels = state.computeRetainedLevels()
 		last.Optimizer = state.Study.Settings.GetOptimizer()
 		last.OptimizerState = result.OptimizerStateDigest
 		stateSizeBytes := last.Optimizer.GetStateSize(state.Study.Manifest.CountParameters())

@@ -1,24 +1,20 @@
 package round
 
 import (
-	"slices"
-
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/secagg/field"
 )
 
-// The most levels, which are powers of two, by which a limit moves at once. Poisoning within the limit raises honest
-// norms, and thereby the attacker's budget, so an applied round at most doubles it. It at most halves too, or one round
-// with tiny differences would cost the next several repetitions.
-const (
-	maxAppliedLevelChange    = 1
-	maxRepeatedLevelIncrease = 4
-)
+const maxRetainedLevelBytes = 2048
 
 // HospitalReport summarizes the credited updates of one hospital, weighted as in the round's mean.
 type HospitalReport struct {
 	// Levels is the median of each tensor's norm. It is empty if the hospital has not reported.
 	Levels model.NormLevels
+	// Formats is the median of each tensor's format.
+	Formats model.TensorFormats
 
 	weight, clippedWeight uint64
 }
@@ -31,13 +27,27 @@ func (report *HospitalReport) AddUpdate(weight uint64, isClipped bool) {
 	}
 }
 
+// SetMedians summarizes normReports, which are of the hospital's workstations or gateways.
+func (report *HospitalReport) SetMedians(manifest *model.Manifest, normReports []model.NormReport) {
+	report.Levels = manifest.ComputeMedianLevels(normReports)
+	report.Formats = manifest.ComputeMedianFormats(normReports)
+}
+
 func (report *HospitalReport) isClipped() bool {
 	return 2*report.clippedWeight >= max(1, report.weight)
 }
 
+// getOpenEncoding returns the encoding of the round for a roster of memberCount.
+func (context *Context) getOpenEncoding(memberCount int) model.Encoding {
+	study := context.StudyState
+	encoding := context.Study.Settings.GetRoundEncoding(study.NormLevels, study.TensorFormats, memberCount)
+	encoding.HasErrorTallies = encoding.HasErrorTallies && !context.Snapshot.IsBeforeProtocol6()
+	return encoding
+}
+
 // GetEncoding returns the encoding of the round's updates. The roster must be sealed.
 func (state *State) GetEncoding() model.Encoding {
-	encoding := state.Study.Settings.GetEncoding(state.StudyState.NormLevels, len(state.Roster.Members))
+	encoding := state.getOpenEncoding(len(state.Roster.Members))
 	encoding.ScaleLimit = state.Roster.ScaleLimit
 	encoding.ClipScale = state.Roster.ClipScale
 	if state.Snapshot.IsBeforeProtocol5() {
@@ -46,42 +56,86 @@ func (state *State) GetEncoding() model.Encoding {
 		}
 	}
 	encoding.Round = state.Domain.Round
+	if !state.Snapshot.IsBeforeProtocol6() {
+		encoding.AppliedRound = state.getCurrentModel().AppliedRoundCount + 1
+	}
 	return encoding
+}
+
+// getAggregateBytes returns the size of the round's aggregate, or 0 if getMaxArtifactBytes covers it.
+func (context *Context) getAggregateBytes() int {
+	if context.Snapshot.IsBeforeProtocol6() {
+		return 0
+	}
+	return field.ElementSize * context.Study.Manifest.GetEncodedLength(context.getOpenEncoding(0))
 }
 
 // GetNormLimit returns the largest limit of any tensor, or 0 while the limits follow the model's values.
 func (context *Context) GetNormLimit() float64 {
-	study := context.Study
-	encoding := study.Settings.GetEncoding(context.StudyState.NormLevels, 0)
-	if context.Snapshot.IsBeforeProtocol5() {
-		return study.Manifest.GetLegacyMaxNormLimit(encoding)
+	manifest, encoding := &context.Study.Manifest, context.getOpenEncoding(0)
+	switch {
+	case context.Snapshot.IsBeforeProtocol5():
+		return manifest.GetLegacyMaxNormLimit(encoding)
+	case context.Snapshot.IsBeforeProtocol6():
+		return manifest.GetProtocol5MaxNormLimit(encoding)
 	}
-	return study.Manifest.GetMaxNormLimit(encoding)
+	return manifest.GetMaxNormLimit(encoding)
 }
 
-// computeNextNormLevels returns Snapshot.NormLevels for the round that follows, unless the model is replaced.
-func (state *State) computeNextNormLevels() model.NormLevels {
+func (study *StudyState) getAdaptiveEncoding() AdaptiveEncoding {
+	return AdaptiveEncoding{study.NormLevels, study.TensorFormats, study.RepetitionCount}
+}
+
+func (study *StudyState) setAdaptiveEncoding(encoding AdaptiveEncoding) {
+	study.NormLevels = encoding.Levels
+	study.TensorFormats = encoding.Formats
+	study.RepetitionCount = encoding.RepetitionCount
+}
+
+// computeNextEncoding returns that of the round that follows, unless the model is replaced.
+func (state *State) computeNextEncoding() AdaptiveEncoding {
+	next := state.StudyState.getAdaptiveEncoding()
 	switch {
 	case !state.Study.Settings.HasAdaptiveLimits():
-		return nil
+		return AdaptiveEncoding{}
 	case state.Result.IsModelApplied || state.Result.IsRepeated:
-		return state.nextNormLevels
+		return state.nextEncoding
+	case state.Result.Outcome == auditlog.OutcomePublished:
+		next.RepetitionCount = 0
 	}
-	return state.StudyState.NormLevels
+	return next
 }
 
-// decideNormLevels sets state.nextNormLevels at the close of the uploads. It reports whether the round is repeated.
-func (state *State) decideNormLevels() (isRepeated bool) {
-	if state.Study.Settings.HasAdaptiveLimits() {
-		state.nextNormLevels, isRepeated = DecideNormLevels(&state.Study.Manifest, state.StudyState.NormLevels,
-			state.listHospitalReports(), state.Membership.GetCollusionLimit()+1)
+// computeRetainedLevels returns the levels that a rollback to the round's model restores. Each retained model is in
+// each snapshot, so longer ones are left to the reports after the rollback.
+func (state *State) computeRetainedLevels() model.NormLevels {
+	levels := state.computeNextEncoding().Levels
+	if data, _ := levels.MarshalBinary(); len(data) > maxRetainedLevelBytes {
+		return nil
 	}
+	return levels
+}
+
+// decideNormLevels sets state.nextEncoding at the close of the uploads. It reports whether the round is repeated.
+func (state *State) decideNormLevels() (isRepeated bool) {
+	if !state.Study.Settings.HasAdaptiveLimits() {
+		return false
+	}
+	manifest, current := &state.Study.Manifest, state.StudyState.getAdaptiveEncoding()
+	threshold := state.Membership.GetCollusionLimit() + 1
+	if state.Snapshot.IsBeforeProtocol6() {
+		manifest = manifest.MergeSharedLevels()
+		state.nextEncoding.Levels, isRepeated = decideProtocol5Levels(manifest, current.Levels,
+			state.listHospitalReports(manifest), threshold)
+		return isRepeated
+	}
+	state.nextEncoding, isRepeated = DecideNormLevels(manifest, current, state.listHospitalReports(manifest), threshold)
 	return isRepeated
 }
 
 // listHospitalReports returns the report of each hospital. Only its own gateways can state its levels, and the last
 // statement of each counts with the weight of the workstations that it got credited.
-func (state *State) listHospitalReports() []HospitalReport {
+func (state *State) listHospitalReports(tensors *model.Manifest) []HospitalReport {
 	reports := make([]HospitalReport, len(state.Membership.Hospitals))
 	gatewayReports := map[identity.GatewayIndex]model.NormReport{}
 	for _, batch := range state.Batches {
@@ -94,7 +148,9 @@ func (state *State) listHospitalReports() []HospitalReport {
 			reports[hospital].AddUpdate(weight, manifest.ClippedMembers.IsSet(index))
 			if hospital == gateway.GetHospital() && len(manifest.NormLevels) > 0 {
 				weight += gatewayReports[gateway].SampleCount
-				gatewayReports[gateway] = model.NormReport{Levels: manifest.NormLevels, SampleCount: weight}
+				gatewayReports[gateway] = model.NormReport{
+					Levels: manifest.NormLevels, Formats: manifest.TensorFormats, SampleCount: weight,
+				}
 			}
 		}
 	}
@@ -103,76 +159,7 @@ func (state *State) listHospitalReports() []HospitalReport {
 		normReports[gateway.GetHospital()] = append(normReports[gateway.GetHospital()], report)
 	}
 	for hospital := range reports {
-		reports[hospital].Levels = state.Study.Manifest.ComputeMedianLevels(normReports[hospital])
+		reports[hospital].SetMedians(tensors, normReports[hospital])
 	}
 	return reports
-}
-
-// DecideNormLevels returns the levels that follow current, given the hospitals' reports and threshold = f+1. With
-// isRepeated, current was too small and the round must release nothing.
-//
-// A repetition needs half of the weight to be clipped in all but f of the reporting hospitals, and in at least two
-// honest ones. It must also give some tensor its first level or raise one beyond its headroom, and it lowers none. No
-// level exceeds the honest reports, so repetitions end, and clipping that higher levels would not remove causes none.
-func DecideNormLevels(
-	manifest *model.Manifest, current model.NormLevels, reports []HospitalReport, threshold int,
-) (next model.NormLevels, isRepeated bool) {
-	var reportCount, clippedCount int
-	for _, report := range reports {
-		if len(report.Levels) > 0 {
-			reportCount++
-			if report.isClipped() {
-				clippedCount++
-			}
-		}
-	}
-	if clippedCount > threshold && reportCount-clippedCount < threshold {
-		rule := levelRule{threshold: threshold, maxIncrease: maxRepeatedLevelIncrease}
-		raised := rule.adaptLevels(manifest, current, reports)
-		if raised.ExceedsHeadroom(current) {
-			return raised, true
-		}
-	}
-	rule := levelRule{threshold: threshold, maxIncrease: maxAppliedLevelChange, maxDecrease: maxAppliedLevelChange}
-	return rule.adaptLevels(manifest, current, reports), false
-}
-
-// levelRule moves a tensor's level toward the threshold-th largest report. An honest hospital has reported at least
-// that much. A level falls at most to the threshold-th smallest, so f hospitals cannot move it out of the honest range.
-type levelRule struct {
-	threshold                int
-	maxIncrease, maxDecrease int
-}
-
-func (rule levelRule) adaptLevels(
-	manifest *model.Manifest, current model.NormLevels, reports []HospitalReport,
-) model.NormLevels {
-	reported := make([]model.NormLevel, len(reports))
-	return manifest.BuildNormLevels(func(tensorIndex int) model.NormLevel {
-		for index, report := range reports {
-			reported[index] = report.Levels.GetLevel(tensorIndex)
-		}
-		return rule.adaptLevel(current.GetLevel(tensorIndex), reported)
-	})
-}
-
-func (rule levelRule) adaptLevel(current model.NormLevel, reported []model.NormLevel) model.NormLevel {
-	levels := slices.DeleteFunc(slices.Clone(reported), func(level model.NormLevel) bool { return level == 0 })
-	if len(levels) < rule.threshold {
-		return current
-	}
-	slices.Sort(levels)
-	low, high := levels[rule.threshold-1], levels[len(levels)-rule.threshold]
-	minLevel := model.NormLevel(max(1, int(current)-rule.maxDecrease))
-	maxLevel := current + model.NormLevel(rule.maxIncrease)
-	if current == 0 {
-		// The first reports on a tensor move it by any factor, from the norm 1.
-		current = model.UnitNormLevel
-		minLevel = 1
-		maxLevel = model.MaxNormLevel
-	}
-	if high > current {
-		return min(high, maxLevel)
-	}
-	return max(min(max(low, high), current), minLevel)
 }

@@ -11,9 +11,9 @@ import (
 )
 
 // drawLevels returns levels from lowest on.
-func drawLevels(t *rapid.T, name string, lowest uint8, minCount, maxCount int) []model.NormLevel {
-	level := rapid.Map(rapid.Uint8Range(lowest, uint8(model.MaxNormLevel)),
-		func(value uint8) model.NormLevel { return model.NormLevel(value) })
+func drawLevels(t *rapid.T, name string, lowest uint16, minCount, maxCount int) []model.NormLevel {
+	level := rapid.Map(rapid.Uint16Range(lowest, uint16(model.MaxNormLevel)),
+		func(value uint16) model.NormLevel { return model.NormLevel(value) })
 	return rapid.SliceOfN(level, minCount, maxCount).Draw(t, name)
 }
 
@@ -30,6 +30,14 @@ func listReports(levels []model.NormLevel, isClipped func(model.NormLevel) bool)
 	return reports
 }
 
+// decideLevels is DecideNormLevels without formats, and without the limit on the repetitions.
+func decideLevels(
+	manifest *model.Manifest, current model.NormLevels, reports []HospitalReport, threshold int,
+) (model.NormLevels, bool) {
+	next, isRepeated := DecideNormLevels(manifest, AdaptiveEncoding{Levels: current}, reports, threshold)
+	return next.Levels, isRepeated
+}
+
 func isAlwaysClipped(model.NormLevel) bool { return true }
 
 func TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange(t *testing.T) {
@@ -41,13 +49,13 @@ func TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange(t *testing.T) {
 		isClipped := rapid.Bool().Draw(t, "isClipped")
 		reports := listReports(slices.Concat(honest, drawLevels(t, "faulty", 0, 0, faultLimit)),
 			func(model.NormLevel) bool { return isClipped })
-		levels, isRepeated := DecideNormLevels(manifest, model.NormLevels{current}, reports, faultLimit+1)
+		levels, isRepeated := decideLevels(manifest, model.NormLevels{current}, reports, faultLimit+1)
 		next, low, high := levels[0], slices.Min(honest), slices.Max(honest)
 		isOutward := next < min(current, low) || next > max(current, high)
 		isStuck := len(honest) > faultLimit && next == current && (current < low || current > high)
 		minNext, maxNext := current-1, current+1
 		if isRepeated {
-			minNext, maxNext = current+2, current+4
+			minNext, maxNext = current+2, high
 		}
 		if isOutward || isStuck || next > maxNext || next < minNext {
 			t.Fatalf("level %d is followed by %d, with honest reports from %d to %d", current, next, low, high)
@@ -60,7 +68,7 @@ func TestLevelSettlesWhereAtMostFHospitalsExceedIt(t *testing.T) {
 	reports := listReports([]model.NormLevel{30, 30, 30, 33, 34, 35, 36}, func(model.NormLevel) bool { return false })
 	for _, levels := range []model.NormLevels{{25}, {40}, nil} {
 		for range 10 {
-			levels, _ = DecideNormLevels(manifest, levels, reports, 3)
+			levels, _ = decideLevels(manifest, levels, reports, 3)
 		}
 		if levels[0] != 34 {
 			t.Errorf("levels=%v, expected the third largest report, 34", levels)
@@ -77,7 +85,7 @@ func TestFaultyHospitalsBesideOneOutlierCauseNoRepetition(t *testing.T) {
 		others := drawLevels(t, "others", 0, 0, 2*faultLimit)
 		reports := slices.Concat(listReports(outliers, isAlwaysClipped),
 			listReports(others, func(model.NormLevel) bool { return false }))
-		if next, isRepeated := DecideNormLevels(manifest, current, reports, faultLimit+1); isRepeated {
+		if next, isRepeated := decideLevels(manifest, current, reports, faultLimit+1); isRepeated {
 			t.Fatalf("level %v is repeated with %v", current, next)
 		}
 	})
@@ -89,12 +97,12 @@ func TestRepetitionsEndWithLimitsThatFit(t *testing.T) {
 		faultLimit := rapid.IntRange(1, 19).Draw(t, "faultLimit")
 		levels := model.NormLevels(drawLevels(t, "current", 0, 1, 1))
 		honest := drawLevels(t, "honest", 1, 2*faultLimit+1, 2*faultLimit+1)
-		maxRepeatedCount := 1 + int(slices.Max(honest)+3)/4
-		// The updates stay clipped at any limit, as those beyond an element's own limit do.
+		maxRepeatedCount := 2 + int(slices.Max(honest)-slices.Min(honest))/2
+		// The updates stay clipped at any limit, and the faulty hospitals report anew in each round.
 		for count, isRepeated := 0, true; isRepeated; count++ {
 			reports := listReports(slices.Concat(honest, drawLevels(t, "faulty", 0, 0, faultLimit)), isAlwaysClipped)
 			var next model.NormLevels
-			next, isRepeated = DecideNormLevels(manifest, levels, reports, faultLimit+1)
+			next, isRepeated = decideLevels(manifest, levels, reports, faultLimit+1)
 			median := slices.Sorted(slices.Values(honest))[faultLimit]
 			if isRepeated && count == maxRepeatedCount || !isRepeated && levels[0]+1 < median {
 				t.Fatalf("after %d repetitions at level %v, isRepeated=%t for reports %v", count, levels, isRepeated,

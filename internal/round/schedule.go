@@ -15,6 +15,9 @@ const (
 	MaxBackoff    = membership.Duration(time.Hour)
 )
 
+// repetitionDelay replaces the training time of a repeated round, whose workstations hold their updates.
+const repetitionDelay = membership.Duration(time.Millisecond)
+
 // DueTime is Delay after the agreed time SinceUnixMillis.
 type DueTime struct {
 	SinceUnixMillis int64
@@ -69,6 +72,9 @@ func (state *State) scheduleStudy(view StudyView, isHalted bool) {
 	if isOwnRound && !isUsedUp && settings.TrainingTime == 0 {
 		// The trainers' runs have ended with the round, and they wait for a higher number. That alone ends no backoff.
 		state.updateTask(view, true, isHalted)
+	}
+	if isOwnRound && state.isRepeatedBy(view) {
+		view.Task.Due.Delay = min(view.Task.Due.Delay, repetitionDelay)
 	}
 	if view.Task.Digest != previousDigest {
 		state.logTask(view)

@@ -11,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/investigation"
 	"tavora.example/fedledger/internal/round/migration"
@@ -84,8 +83,8 @@ type State struct {
 	equivocators    map[identity.ValidatorIndex]bool
 	events          eventLog
 	newEntries      [][]byte
-	// nextNormLevels is set at the close of the uploads.
-	nextNormLevels model.NormLevels
+	// nextEncoding is set at the close of the uploads.
+	nextEncoding AdaptiveEncoding
 	// hasTooLittleNoise is set if the close of the uploads has failed the coverage rule.
 	hasTooLittleNoise bool
 	// leftHospitals lists those that have left the study during the check-in phase.
@@ -166,7 +165,10 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		awaiting:         map[membership.StudyID][]identity.ValidatorIndex{},
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
+	state.MaxArtifactBytes = max(state.MaxArtifactBytes, state.getAggregateBytes())
 	if snapshot.IsBeforeProtocol6() {
+		// Its updates had neither tallies nor requested digits.
+		state.Layout = dispersal.NewLayout(members.Settings.GetVectorLength(&members.Manifest), state.Layout.ShardCount)
 		state.Governance.UseProtocol5Rules()
 	}
 	state.Governance.SetStudyContext(governance.StudyContext{

@@ -17,6 +17,9 @@ type StudyState struct {
 	Models []protocol.RetainedModel `cbor:",omitempty"`
 	// NormLevels sets the adaptive limits. It is empty until hospitals have reported on Model or its predecessors.
 	NormLevels model.NormLevels `cbor:",omitempty"`
+	// TensorFormats follows the reports as NormLevels does. RepetitionCount is that of AdaptiveEncoding.
+	TensorFormats   model.TensorFormats `cbor:",omitempty"`
+	RepetitionCount int                 `cbor:",omitempty"`
 	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
 	OptimizerState wire.Digest                `cbor:",omitzero"`
 	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
@@ -96,7 +99,7 @@ func (view StudyView) newOpening(domain wire.Domain) protocol.Opening {
 		Acceptances: study.Acceptances, FormerPolicies: study.FormerPolicies,
 		Configuration: study.Configuration, Evaluation: view.Evaluation, Steps: view.Steps, SpentRho: view.SpentRho,
 		Task: view.Task.Number, Terms: study.Terms, Consents: study.Consents,
-		Uncharged: view.GetUncharged(&study.Settings),
+		Uncharged: view.GetUncharged(&study.Settings), TensorFormats: view.TensorFormats,
 	}
 	if count := len(view.Models); count > 0 {
 		opening.AppliedRoundCount = view.Models[count-1].AppliedRoundCount

@@ -39,7 +39,7 @@ func ValidatePayload(committee *identity.Committee, payload *protocol.Payload) e
 		})
 	case protocol.PayloadBatch:
 		return validateBody(payload, func(certificate *protocol.BatchCertificate) error {
-			if err := certificate.Manifest.NormLevels.Validate(); err != nil {
+			if err := certificate.Manifest.ValidateReport(); err != nil {
 				return err
 			}
 			return protocol.VerifyAcknowledgements(committee, payload.Round, certificate.Manifest.ComputeDigest(domain),

@@ -49,8 +49,9 @@ func main() {
 		})
 		exitOnError(err)
 		clipped := slices.DeleteFunc(clippings, func(clipping model.Clipping) bool { return !clipping.IsClipped() })
-		log.Printf("round %d: %d clipped updates, %d repeated rounds so far",
-			average.AppliedCount, len(clipped), average.RepeatedCount)
+		log.Printf("round %d: %d clipped updates, inexact=%t, %d integers in an update, %d repeated rounds so far",
+			average.AppliedCount, len(clipped), average.IsInexact,
+			average.Manifest.GetEncodedLength(average.AppliedEncoding), average.RepeatedCount)
 		writeFrame(average.Model)
 	}
 }

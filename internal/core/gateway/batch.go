@@ -195,6 +195,7 @@ func (batch *batch) startAssembly() {
 	isRelayed := batch.draftDisperser == nil && sealer.Relays.IsUseful(sealer.deliverer)
 	sealer.runWork(func() func() {
 		manifest.NormLevels = sealer.Round.Study.Manifest.ComputeMedianLevels(reports)
+		manifest.TensorFormats = sealer.Round.Study.Manifest.ComputeMedianFormats(reports)
 		manifest.CumulativeFingerprint = encoded.getProjections().cumulativeFingerprint
 		evidence, positions, err := encoded.collectEvidence(sealer.Round, sealer.Roster, manifest, batch.evidence)
 		if err == nil && len(positions) == 0 {

@@ -35,7 +35,7 @@ func (connection *Connection) Forward(
 	case operation == protocol.SubmitCheckIn:
 		gateway.addCheckIn(connection, &checkInRequest{signed: request.CheckIn, ciphertexts: request.Ciphertexts})
 	case operation == protocol.BeginUpload:
-		gateway.recordNormLevels(workstation, request.NormLevels)
+		gateway.recordNormLevels(workstation, request.NormLevels, request.TensorFormats)
 		// The connection gets ReceiptWithin once the workstation may send its update to GetUpload.
 		gateway.admit(connection, workstation, submissionQueued, request.IsRepeated)
 	case connection.submission == nil:

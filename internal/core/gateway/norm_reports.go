@@ -13,9 +13,9 @@ import (
 type normReports map[uint32]model.NormReport
 
 // recordNormLevels ignores other hospitals' workstations, or those of a faulty hospital could outweigh the own ones.
-func (gateway *Gateway) recordNormLevels(workstation uint32, levels model.NormLevels) {
+func (gateway *Gateway) recordNormLevels(workstation uint32, levels model.NormLevels, formats model.TensorFormats) {
 	position, isFound := gateway.Roster.FindPosition(workstation)
-	if !isFound || len(levels) == 0 || levels.Validate() != nil {
+	if !isFound || len(levels) == 0 || levels.Validate() != nil || formats.Validate() != nil {
 		return
 	}
 	if gateway.Roster.Members[position].Hospital == gateway.Hospital {
@@ -23,7 +23,9 @@ func (gateway *Gateway) recordNormLevels(workstation uint32, levels model.NormLe
 			gateway.bundles.normReports = normReports{}
 		}
 		weight := gateway.Roster.GetMemberWeight(position)
-		gateway.bundles.normReports[workstation] = model.NormReport{Levels: levels, SampleCount: weight.SampleCount}
+		gateway.bundles.normReports[workstation] = model.NormReport{
+			Levels: levels, Formats: formats, SampleCount: weight.SampleCount,
+		}
 	}
 }
 

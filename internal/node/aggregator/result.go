@@ -38,7 +38,7 @@ func (aggregator *Aggregator) updateAggregate() (isComplete bool) {
 	assembly := &aggregator.assembly
 	if !assembly.isAllocating {
 		assembly.isAllocating = true
-		length := aggregator.State.Study.Manifest.GetUpdateLength(aggregator.State.GetEncoding().Metrics)
+		length := aggregator.State.Study.Manifest.GetEncodedLength(aggregator.State.GetEncoding())
 		aggregator.runWork(func() func() {
 			aggregate := make([]int32, length)
 			return func() { assembly.aggregate = aggregate }
@@ -77,13 +77,16 @@ func (aggregator *Aggregator) publish() {
 	encoding := aggregator.State.GetEncoding()
 	closure := aggregator.closure
 	aggregator.runWork(func() func() {
-		metricSums := model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):])
+		metricsEnd := manifest.GetUpdateLength(encoding.Metrics)
+		metricSums := model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):metricsEnd])
 		test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
 		next, isApplied := manifest.ApplyOptimizerInPlace(optimizer, current, aggregate, encoding, closure.Weight, test)
+		isInexact := isApplied && manifest.IsInexact(aggregate, encoding, closure.Weight)
 		return func() {
 			result.MetricSums = metricSums
 			result.AggregateNorm = test.Norm
 			result.IsModelApplied = isApplied
+			result.IsInexact = isInexact
 			aggregator.storeArtifact(&result.Model, next.Model, aggregator.Artifacts.Write)
 			if isApplied && next.OptimizerState != nil {
 				aggregator.storeArtifact(&result.OptimizerState, next.OptimizerState, aggregator.Artifacts.Write)

@@ -124,7 +124,7 @@ func (converted snapshot) encodeCurrentFields() []byte {
 // tensors' limits until hospitals have reported on those.
 func takeNormLevel(level *uint8) (levels model.NormLevels) {
 	if *level != 0 {
-		levels = model.NormLevels{model.NormLevel(*level)}
+		levels = model.NormLevels{model.ConvertLegacyLevel(*level)}
 	}
 	*level = 0
 	return levels

@@ -24,22 +24,27 @@ type EncodedAverage struct {
 	model.TrainingState
 	Optimizer                  model.Optimizer
 	HospitalCount, MemberCount int
-	// UpdateBits is the setting update_bits.
+	// UpdateBits and NormLimit are the settings update_bits and norm_limit.
 	UpdateBits int
+	NormLimit  float64
 	// AppliedCount and RepeatedCount count the rounds so far.
 	AppliedCount, RepeatedCount int
 	// AppliedEncoding is that of the last applied round.
 	AppliedEncoding model.Encoding
+	// IsInexact is the flag of the last applied round.
+	IsInexact bool
 
-	levels model.NormLevels
+	adaptive round.AdaptiveEncoding
 }
 
 // getEncoding returns the encoding of the next round under the default settings.
 func (average *EncodedAverage) getEncoding() model.Encoding {
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	settings.UpdateBits = average.UpdateBits
-	encoding := settings.GetEncoding(average.levels, average.MemberCount)
+	settings.NormLimit = average.NormLimit
+	encoding := settings.GetRoundEncoding(average.adaptive.Levels, average.adaptive.Formats, average.MemberCount)
 	encoding.Round = uint64(1 + average.AppliedCount + average.RepeatedCount)
+	encoding.AppliedRound = uint64(1 + average.AppliedCount)
 	return encoding
 }
 
@@ -53,7 +58,7 @@ func (average *EncodedAverage) ApplySequence(sequence iter.Seq[TrainedModel]) ([
 	for {
 		encoding := average.getEncoding()
 		random := rand.NewChaCha8([32]byte{byte(encoding.Round)})
-		update := make([]int32, average.Manifest.GetUpdateLength(nil))
+		update := make([]int32, average.Manifest.GetEncodedLength(encoding))
 		aggregate := make([]int32, len(update))
 		var credited model.Weight
 		var models []TrainedModel
@@ -73,11 +78,14 @@ func (average *EncodedAverage) ApplySequence(sequence iter.Seq[TrainedModel]) ([
 			clippings = append(clippings, clipping)
 		}
 		var isRepeated bool
-		average.levels, isRepeated = round.DecideNormLevels(average.Manifest, average.levels,
-			average.listReports(models, clippings), identity.GetThreshold(average.HospitalCount))
+		if average.NormLimit == 0 {
+			average.adaptive, isRepeated = round.DecideNormLevels(average.Manifest, average.adaptive,
+				average.listReports(models, clippings), identity.GetThreshold(average.HospitalCount))
+		}
 		if !isRepeated {
 			average.TrainingState, _ = average.Manifest.ApplyOptimizer(average.Optimizer, average.TrainingState,
 				aggregate, encoding, credited, model.NormTest{IsPassed: true})
+			average.IsInexact = average.Manifest.IsInexact(aggregate, encoding, credited)
 			average.AppliedCount++
 			average.AppliedEncoding = encoding
 			return clippings, nil
@@ -93,10 +101,10 @@ func (average *EncodedAverage) listReports(models []TrainedModel, clippings []mo
 		weight := trained.Weight.SampleCount
 		reports[trained.Hospital].AddUpdate(weight, clippings[index].IsClipped())
 		normReports[trained.Hospital] = append(normReports[trained.Hospital],
-			model.NormReport{Levels: clippings[index].Levels, SampleCount: weight})
+			model.NormReport{Levels: clippings[index].Levels, Formats: clippings[index].Formats, SampleCount: weight})
 	}
 	for hospital := range reports {
-		reports[hospital].Levels = average.Manifest.ComputeMedianLevels(normReports[hospital])
+		reports[hospital].SetMedians(average.Manifest, normReports[hospital])
 	}
 	return reports
 }

@@ -39,7 +39,7 @@ var modelBugs = []bug{{
 	replacement: "words := source.DrawWords(len(differences)); for index := range words { words[index] = 1 << 31 }",
 	detectors:   []string{"model.TestSmallStepsOfManyMembersAddUp"},
 }, {
-	name: "one hospital sets the norm limit", file: "round/norm_limit.go",
+	name: "one hospital sets the norm limit", file: "round/level_rule.go",
 	original: "levels[len(levels)-rule.threshold]", replacement: "levels[len(levels)-1]",
 	detectors: []string{"round.TestFalseReportsDoNotMoveTheNormLimitAwayFromTheHonestRange"},
 }, {
@@ -51,13 +51,26 @@ var modelBugs = []bug{{
 	original: "hospital == gateway.GetHospital() && ", replacement: "",
 	detectors: []string{"round.TestOnlyItsOwnGatewaysReportForAHospital"},
 }, {
-	name: "f hospitals beside an outlier repeat a round", file: "round/norm_limit.go",
+	name: "f hospitals beside an outlier repeat a round", file: "round/level_rule.go",
 	original: "clippedCount > threshold", replacement: "clippedCount >= threshold",
 	detectors: []string{"round.TestFaultyHospitalsBesideOneOutlierCauseNoRepetition"},
 }, {
-	name: "a round repeats without larger limits", file: "round/norm_limit.go",
-	original: "raised.ExceedsHeadroom(current)", replacement: "true",
+	name: "a round repeats without larger limits", file: "round/level_rule.go",
+	original: "next.Levels.ExceedsHeadroom(current.Levels)", replacement: "true",
 	detectors: []string{"round.TestRepetitionsEndWithLimitsThatFit"},
+}, {
+	name: "f hospitals repeat a round as inexact", file: "round/level_rule.go",
+	original: "model.FormatInexact) >= threshold", replacement: "model.FormatInexact) >= threshold-1",
+	detectors: []string{"round.TestFaultyHospitalsAloneChangeNoFormatAndRepeatNoRound"},
+}, {
+	name: "f hospitals give a frozen tensor a level", file: "round/level_rule.go",
+	original:    "if len(levels) < rule.threshold {",
+	replacement: "if len(levels) < rule.threshold { rule.threshold = 1 }; if len(levels) == 0 {",
+	detectors:   []string{"round.TestFaultyHospitalsAloneChangeNoFormatAndRepeatNoRound"},
+}, {
+	name: "an unresolved value is not flagged", file: "model/error_tally.go",
+	original: "tallies[0] = 1", replacement: "tallies[0] = 0",
+	detectors: []string{"model.TestRoundIsFlaggedIfItLosesASmallValue"},
 }, {
 	name: "the clipping flag is not signed", file: "protocol/batch.go",
 	original: "if isClipped {", replacement: "if false {",
@@ -82,7 +95,7 @@ var modelBugs = []bug{{
 	},
 }, {
 	name: "variances have no floor", file: "model/aggregate.go",
-	original: "if step.isVariance {", replacement: "if false {",
+	original: "if step.isVariance && value != 0 {", replacement: "if false {",
 	detectors: []string{"model.TestVarianceStaysPositive"},
 }, {
 	name: "trainer: gets a partial download unverified", file: "../workstation/download.go",

@@ -99,7 +99,7 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestOutsideValidatorsCannotCutOffTwoWorkstationsForAParticipant"},
 }, {
 	name: "terms: one participant moves the limit", file: "round/norm_limit.go",
-	original:    "GetCollusionLimit()+1",
+	original:    "GetCollusionLimit() + 1",
 	replacement: "GetCollusionLimit()",
 	detectors:   []string{"round.TestOnlyMoreParticipantsThanTheCollusionLimitMoveTheNormLimit"},
 }, {

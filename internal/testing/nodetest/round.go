@@ -78,7 +78,7 @@ func (cluster *Cluster) WaitForResult(workstation *Workstation) *auditlog.RoundR
 // RequirePublished waits for the result of the round and requires the sum of exactly the plaintexts of credited.
 func (cluster *Cluster) RequirePublished(credited ...*Workstation) *auditlog.RoundResult {
 	cluster.test.Helper()
-	result, expected := cluster.WaitForResult(credited[0]), make([]int32, credited[0].countParameters())
+	result, expected := cluster.WaitForResult(credited[0]), make([]int32, len(credited[0].Plaintext))
 	for _, workstation := range credited {
 		for index, value := range workstation.Plaintext {
 			expected[index] += value

@@ -24,8 +24,9 @@ type Workstation struct {
 	Study membership.StudyID
 	// SampleCount, if not 0, replaces the constant of that name in each check-in.
 	SampleCount uint32
-	// NormLevels is sent with each upload, to any gateway.
-	NormLevels model.NormLevels
+	// NormLevels and TensorFormats are sent with each upload, to any gateway.
+	NormLevels    model.NormLevels
+	TensorFormats model.TensorFormats
 	// IsRepeated and IsClipped are those of protocol.Request.
 	IsRepeated, IsClipped bool
 
@@ -45,13 +46,6 @@ type Workstation struct {
 
 // GetRound returns the round of Opening.
 func (workstation *Workstation) GetRound() uint64 { return workstation.Opening.Domain.Round }
-
-func (workstation *Workstation) countParameters() int {
-	if workstation.Study == 0 {
-		return workstation.cluster.parameterCount
-	}
-	return workstation.Opening.GetUpdateLength()
-}
 
 // NewSecretSource returns the randomness from which Prepare draws the secrets of the round.
 func (workstation *Workstation) NewSecretSource() io.Reader {
@@ -113,7 +107,7 @@ func (workstation *Workstation) Mask(response *protocol.Response) error {
 		return err
 	}
 	random := rand.New(rand.NewChaCha8(deriveSeed("update", workstation.ID, workstation.cluster.GetTime())))
-	plaintext := make([]int32, workstation.countParameters())
+	plaintext := make([]int32, workstation.Opening.GetUpdateLength())
 	limit := workstation.Participation.GetCoordinateLimit()
 	for index := range plaintext {
 		plaintext[index] = random.Int32N(2*limit+1) - limit
@@ -147,6 +141,7 @@ func (workstation *Workstation) send(
 ) {
 	request.Round = workstation.GetRound()
 	request.NormLevels = workstation.NormLevels
+	request.TensorFormats = workstation.TensorFormats
 	request.IsRepeated = workstation.IsRepeated
 	session.HandleRequest(&request, func(response *protocol.Response) {
 		workstation.cluster.RunAfter(jobDuration, func() { reply(session, response) })

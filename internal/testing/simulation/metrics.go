@@ -55,7 +55,7 @@ func (current *participation) encodeMetrics(world *world, values []int32, weight
 	_, err = world.genesis.Membership.Manifest.EncodeUpdate(update, world.initialModel, trained,
 		current.participation.GetEncoding(), weight, randomReader{current.secretRandom})
 	requireNoError(err, "encode a metric")
-	copy(values[world.schedule.ParameterCount:], update[world.schedule.ParameterCount:])
+	copy(values[world.schedule.ParameterCount:current.study.getUpdateLength()], update[world.schedule.ParameterCount:])
 }
 
 // checkEvaluation requires the weighted mean of the credited workstations' scores in the result of a published round.

@@ -11,7 +11,7 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	result, study := round.result, round.study
 	credited := model.Weight{TotalSampleCount: round.roster.TotalWeight}
 	// Random updates report no norm, so the faulty hospitals alone must not move the limit.
-	encoding := study.settings.GetEncoding(nil, round.roster.WorkstationCount)
+	encoding := study.settings.GetRoundEncoding(nil, nil, round.roster.WorkstationCount)
 	encoding.IsPacked = round.isPacked()
 	encoding.ScaleLimit = round.roster.ScaleLimit
 	encoding.ClipScale = round.encoding.ClipScale
@@ -40,6 +40,9 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	}
 	optimizer := study.settings.GetOptimizer()
 	next, isApplied := manifest.ApplyOptimizer(optimizer, current, round.sum, encoding, credited, test)
+	if isInexact := isApplied && manifest.IsInexact(round.sum, encoding, credited); result.IsInexact != isInexact {
+		world.fail("result is %+v, expected inexact=%t", result, isInexact)
+	}
 	var expectedState wire.Digest
 	if isApplied && next.OptimizerState != nil {
 		world.count("optimizer steps")

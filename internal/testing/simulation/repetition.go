@@ -47,18 +47,20 @@ func (current *participation) encodeStep(world *world, values []int32, weight mo
 	return clipping
 }
 
-// checkRepetition follows each result. f hospitals and one honest outlier must not cause a repetition, and the first
-// sum must not be released if all updates were clipped by a large factor.
+// checkRepetition follows each result. f hospitals and one honest outlier must not cause a repetition by clipping,
+// and the first sum must not be released if all updates were clipped by a large factor.
 func (history *history) checkRepetition(round *roundHistory) {
 	world := history.world
 	clippedHospitals := map[string]bool{}
 	reportingHospitals := map[string]bool{}
-	isAnyPreserved := false
+	var isAnyPreserved, isAnyInexact bool
 	for workstation := range round.credits {
 		clipping := round.clippings[workstation]
 		if clipping.IsClipped() && !workstation.isOverstating() {
 			clippedHospitals[workstation.home.name] = true
 		}
+		isAnyInexact = isAnyInexact ||
+			clipping.Formats.GetFormat(0)&model.FormatInexact != 0 && !workstation.isOverstating()
 		// Only an upload to the own gateway carries a report.
 		_, isLive := workstation.liveSince[round.opening.Round]
 		if hospital := workstation.home.hospital; isLive && hospital.hasCorrectGateways() && hospital.IsFirewalled {
@@ -68,8 +70,9 @@ func (history *history) checkRepetition(round *roundHistory) {
 	}
 	if round.result.IsRepeated {
 		world.count("rounds repeated")
-		if len(clippedHospitals) < 2 || round.hasReleasedShares {
-			world.fail("round %d is repeated with clipping at the honest hospitals %v, expected at least 2",
+		if len(clippedHospitals) < 2 && !isAnyInexact || round.hasReleasedShares {
+			world.fail("round %d is repeated with clipping at the honest hospitals %v, expected at least 2 or an "+
+				"inexact update",
 				round.opening.Round, clippedHospitals)
 		}
 		return

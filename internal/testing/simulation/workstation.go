@@ -58,6 +58,7 @@ type participation struct {
 	// sampleCount is that of the check-in.
 	sampleCount      uint32
 	normLevels       model.NormLevels
+	tensorFormats    model.TensorFormats
 	round            uint64
 	domain           wire.Domain
 	fault            workstationFault
@@ -225,7 +226,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	}
 	requireNoError(err, "verify a roster")
 	current.uploadEnd = actor.Elapsed + response.Remaining
-	values, limit := make([]int32, current.study.getUpdateLength()), current.participation.GetCoordinateLimit()
+	values, limit := make([]int32, current.opening.GetUpdateLength()), current.participation.GetCoordinateLimit()
 	for index := range values {
 		values[index] = current.secretRandom.Int32N(2*limit+1) - limit
 	}
@@ -239,6 +240,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	}
 	current.encodeMetrics(actor.world, values, weight)
 	round.encoding = current.participation.GetEncoding()
+	round.sum = append(round.sum, make([]int32, len(values)-len(round.sum))...) // Tallies and digits follow.
 	current.plaintext = values
 	buffer := make([]int32, current.participation.GetBufferLength())
 	current.update, err = current.participation.Mask(buffer[:copy(buffer, values)])
@@ -246,6 +248,7 @@ func (current *participation) maskUpdate(actor *actor, response *protocol.Respon
 	current.update.IsClipped = clipping.IsClipped()
 	current.usedTask = current.opening.Task
 	current.normLevels = clipping.Levels
+	current.tensorFormats = clipping.Formats
 	current.chargeUpdate(actor.world, round, weight)
 	current.addGarbage(actor.world, buffer)
 	actor.history.updates[current.update.GetDigest()] = plainUpdate{
@@ -295,6 +298,7 @@ func (current *participation) uploadUpdate(opened *connection) *protocol.Respons
 	request := protocol.Request{Operation: protocol.BeginUpload, Round: current.round, IsRepeated: isRepeated}
 	if opened.process.getSite() == current.home {
 		request.NormLevels = current.normLevels
+		request.TensorFormats = current.tensorFormats
 	}
 	response := opened.call(request, nil)
 	if response.Refusal != nil || response.Proof != nil {

@@ -37,6 +37,7 @@ type roundResult struct {
 	IsSkipped         bool               `json:"skipped"`
 	IsInvestigated    bool               `json:"investigated"`
 	IsRepeated        bool               `json:"repeated"`
+	IsInexact         bool               `json:"inexact"`
 	ClippedCount      int                `json:"clipped_count"`
 	WeightCappedCount int                `json:"weight_capped_count"`
 	WeightRaisedCount int                `json:"weight_raised_count"`

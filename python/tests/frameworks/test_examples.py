@@ -71,7 +71,7 @@ def compute_limits(tensors: list[Any], levels: Any) -> Any:
 def adapt_levels(levels: Any, reports: Any, is_repeated: bool) -> Any:
     """Return the next level of each tensor, given one row of reports for each of four hospitals, so f = 1."""
     targets = np.sort(reports, axis=0)[-2]
-    lowest, highest = (levels, 16 * levels) if is_repeated else (levels / 2, 2 * levels)
+    lowest, highest = (levels, np.inf) if is_repeated else (levels / 2, 2 * levels)
     return np.where(targets == 0, levels, np.where(levels == 0, targets, np.clip(targets, lowest, highest)))
 
 
@@ -92,8 +92,9 @@ def check_round(result: Any, applied_count: int, specs: list[Any], levels: Any) 
     if result.get("repeated"):
         return adapt_levels(levels, round_up_norms(norms), is_repeated=True)
 
-    assert not {"clipped_count", "weight_capped_count", "weight_raised_count"} & result.keys(), result
-    assert math.isclose(result.get("norm_limit", 0), max(compute_limit_factors(tensors) * levels), rel_tol=1e-6)
+    assert not {"inexact", "clipped_count", "weight_capped_count", "weight_raised_count"} & result.keys(), result
+    largest_limit = max(compute_limit_factors(tensors) * np.where(levels > 0, levels, levels.max()))
+    assert math.isclose(result.get("norm_limit", 0), largest_limit, rel_tol=1e-6)
     for spec in specs:
         if spec["rule"] == "kept":
             np.testing.assert_array_equal(following[spec["name"]], previous[spec["name"]], strict=True)

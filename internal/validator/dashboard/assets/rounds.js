@@ -41,7 +41,8 @@ function describeResult({ idle: isIdle, abort_reason: abortReason, evaluation })
 /** Counts the credited updates that do not enter the mean as in plain federated averaging. */
 function describeAdjustments(result) {
   return [[result.clipped_count, "clipped"], [result.weight_capped_count, "with a capped weight"], [result.weight_raised_count, "with a raised weight"]]
-    .filter(([count]) => count > 0).map(([count, label]) => `${formatCount(count)} ${label}`).join(", ");
+    .filter(([count]) => count > 0).map(([count, label]) => `${formatCount(count)} ${label}`)
+    .concat(result.inexact ? ["inexact"] : []).join(", ");
 }
 
 export function renderPastRounds(state) {
