@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Measured error](measured-error.md) | |
 | [One due time for a task](task-due-time.md) | |
 | [Sealing and delivering batches](sealing-rule.md) | |
 | [Relays for slow links](relays.md) | |
