@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -38,7 +39,9 @@ type studyState struct {
 	// Consents holds the latest of each hospital.
 	Consents map[string]membership.Consent
 	// QueryCount counts the queries that the lead has created.
-	QueryCount     int
+	QueryCount int
+	// QueryRho is their max_rho together, from firstNoiseLimitProtocol on.
+	QueryRho       differential.Decimal
 	IsAfterFailure bool
 }
 

@@ -13,6 +13,9 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
+// firstNoiseLimitProtocol is the first protocol version that limits the max_rho of queries.
+const firstNoiseLimitProtocol = 6
+
 // applyLeadChange requires that the terms let the hospital make its change without a vote.
 func (state *ledgerState) applyLeadChange(record *auditlog.LeadChange) error {
 	if record.Outcome != auditlog.OutcomeApplied {
@@ -37,6 +40,12 @@ func (state *ledgerState) applyLeadChange(record *auditlog.LeadChange) error {
 		return nil
 	case governance.CreateStudy:
 		study.QueryCount++
+		if policy, _ := change.GetPolicy(); state.RoundProtocol >= firstNoiseLimitProtocol {
+			if err := study.Settings.CheckLeadQueryRho(policy.MaxRho, study.QueryRho); err != nil {
+				return fmt.Errorf("the lead of study %q exceeds its authority: %w", study.Approved.Name, err)
+			}
+			study.QueryRho += policy.MaxRho
+		}
 		// The query inherits the study's configuration. Delegated values remove no key, so the merge cannot fail.
 		change.Configuration, _ = study.Configuration.MergeChanges(change.Configuration)
 	}

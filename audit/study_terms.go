@@ -28,7 +28,11 @@ func (state *ledgerState) createStudy(change *governance.Change) error {
 	study.Approved = membership.Terms{Study: id, Plan: *change.Plan, Manifest: change.ManifestDigest}
 	state.Studies[id] = study
 	state.Replacement = modelReplacement{Model: state.getCurrentModel(id)}
-	return cmp.Or(change.Plan.Validate(), state.changeSettings(study, change.Settings))
+	err := cmp.Or(change.Plan.Validate(), state.changeSettings(study, change.Settings))
+	if err == nil && change.Plan.Query != nil && state.RoundProtocol >= firstNoiseLimitProtocol {
+		return study.Settings.CheckQueryNoise()
+	}
+	return err
 }
 
 // setPlan forgets the consents of those that plan no longer names, as the ledger does.

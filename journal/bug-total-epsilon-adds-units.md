@@ -9,7 +9,8 @@ It is 9.094 for a patient, and has no bound for a workstation.
 
 **Fix.** Both also keep the part that is for patients. The total names its unit, which is the workstation only if every charge is known to be for that.
 Otherwise it is for a patient, and counts the rest four times. `max_epsilon` converts the charges of a lost disk likewise.
-`workstation status` now reads `privacy-budget.json`, because an agent that is killed during an upload has charged a round that no record states.
+`workstation status` now reads `privacy-budget.json`, because an agent that is killed during an upload has charged a round that no record states,
+as a model's trial of the clients also found. That file now has the limit and the delta too.
 It omits the total in the records of the previous release.
 
 **Rejected on paper.** Counting all lost charges four times needs no change of the ledger, but would cost a workstation with `max_epsilon` three quarters of its budget after a lost disk.
@@ -17,4 +18,4 @@ It omits the total in the records of the previous release.
 **Cost.** One more number for each workstation in snapshots and rosters. The ledger has no unit for the charges of protocol 5, so those count four times after a lost disk.
 
 **Tests.** `workstation.TestTotalEpsilonHoldsForItsUnit`, `workstation.TestLimitConvertsTheChargesOfALostDisk`, `round.TestRosterStatesTheChargesOfEachUnit`,
-`agent.TestRefreshedBudgetHasTheChargesThatNoRecordStates`.
+`agent.TestRefreshedBudgetHasTheChargesThatNoRecordStates`, `agent.TestBudgetIsStatedWithoutARecord`.

@@ -6,7 +6,8 @@ import (
 )
 
 // Accountant limits a workstation's budget over all studies with the policy "differential". It charges each masked
-// update and never refunds one, because a release that the ledger has lost can look like an abort.
+// update and never refunds one, because a release that the ledger has lost can look like an abort. It also keeps the
+// cohort of the exact queries and the weight in each cohort, once Client.WaitForResult has returned their release.
 type Accountant struct{ accounts *submission.Accountant }
 
 // NewAccountant returns the Config.Accountant that all clients of one workstation must share.

@@ -427,6 +427,7 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 	if err != nil {
 		return nil, err
 	}
+	client.recordRelease(entry)
 	result := &Result{
 		Round: round, IsPublished: entry.Outcome == auditlog.OutcomePublished, AbortReason: entry.AbortReason,
 		ContributionCount: entry.ContributionCount, DropoutCount: entry.DropoutCount, SampleCount: entry.SampleCount,

@@ -125,7 +125,10 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 	buffer := takeBuffer(round.participation.GetBufferLength())
 	encoded := (*buffer)[:round.GetParameterCount()]
 	var masked *submission.Update
-	err = encode(encoded, weight)
+	err = round.client.privacy.accountant.CheckWeight(round.opening, weight.SampleCount)
+	if err == nil {
+		err = encode(encoded, weight)
+	}
 	if err == nil {
 		masked, err = round.participation.Mask(encoded)
 	}
@@ -141,5 +144,6 @@ func (round *Round) maskBuffer(encode func(encoded []int32, weight model.Weight)
 		}
 		return nil, newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
+	round.client.privacy.lastMasked.Store(&maskedRound{round.opening, weight.SampleCount})
 	return &Update{round: round, masked: masked, buffer: buffer}, nil
 }

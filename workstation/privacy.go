@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
@@ -18,10 +20,12 @@ type privacyRules struct {
 	source     submission.AcceptanceSource
 	allowed    []string
 	accountant *submission.Accountant
+	lastMasked *atomic.Pointer[maskedRound]
 }
 
 func newPrivacyRules(config Config, hospital string) (rules privacyRules, err error) {
 	rules.source = submission.AcceptanceSource{Hospital: hospital, Founding: config.Genesis.membership}
+	rules.lastMasked = new(atomic.Pointer[maskedRound])
 	rules.allowed = slices.Clone(config.AllowedPrivacy)
 	for _, name := range rules.allowed {
 		if err := membership.Privacy(name).CheckIsChoice(); err != nil {
@@ -69,6 +73,23 @@ func (client *Client) checkPrivacy(opening *submission.Opening, name string) err
 		return fmt.Errorf("the ledger has privacy=cohort, and workstation %q is not in the cohort", name)
 	}
 	return client.privacy.accountant.CheckRound(opening)
+}
+
+// maskedRound is a round for which the client has masked an update with weight.
+type maskedRound struct {
+	opening *submission.Opening
+	weight  uint64
+}
+
+// recordRelease follows each verified result.
+func (client *Client) recordRelease(result *auditlog.RoundResult) {
+	masked := client.privacy.lastMasked.Load()
+	if masked == nil || masked.opening.Domain.Round != result.Round || result.Outcome == auditlog.OutcomeAborted {
+		return
+	}
+	if err := client.privacy.accountant.RecordRelease(masked.opening, masked.weight); err != nil {
+		client.logger.Warn("the release is recorded only in memory", "round", result.Round, "error", err)
+	}
 }
 
 // checkClipping refuses a clipped update under membership.PrivacyCohort. Its factor would be a weight that changes

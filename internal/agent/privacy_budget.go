@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -24,26 +25,40 @@ func (directory Directory) readAccountantState() ([]byte, error) {
 	return state, err
 }
 
-// RefreshBudget returns recorded, the budget in a record of study, with all that the accountant has charged since. An
-// agent that is killed during an upload has charged a round that no record states.
+// RefreshBudget returns the budget of study with all that the accountant has charged, or nil if it has none. recorded
+// is that of the latest record, or nil. An agent that is killed during an upload has charged a round that none states.
 func (directory Directory) RefreshBudget(
-	study string, recorded workstation.PrivacyBudget,
-) (workstation.PrivacyBudget, error) {
+	study string, recorded *workstation.PrivacyBudget,
+) (*workstation.PrivacyBudget, error) {
 	state, err := directory.readAccountantState()
 	if err != nil {
-		return recorded, err
+		return nil, err
 	}
 	accountant, err := submission.NewAccountant(submission.Accounting{State: state})
 	if err != nil {
-		return recorded, err
+		return nil, err
 	}
-	spentRho, total := accountant.GetSpent(study)
-	recorded.SpentEpsilon = max(recorded.SpentEpsilon, differential.FormatEpsilon(spentRho, recorded.Delta))
-	if epsilon := differential.FormatEpsilon(total.Rho, recorded.Delta); epsilon >= recorded.TotalEpsilon {
-		recorded.TotalEpsilon = epsilon
-		recorded.TotalUnit = string(total.Unit)
+	spent, delta, total := accountant.GetSpent(study)
+	if spent.SpentRho == 0 {
+		return recorded, nil
 	}
-	return recorded, nil
+	budget := *cmp.Or(recorded, &workstation.PrivacyBudget{Delta: differential.DefaultDelta})
+	if delta != 0 {
+		budget.Delta = delta
+		budget.MaxEpsilon = differential.FormatEpsilon(spent.MaxRho, delta)
+		budget.RemainingRoundCount = spent.CountRemainingRounds()
+	}
+	budget.Unit = string(spent.Unit)
+	budget.SpentEpsilon = differential.FormatEpsilon(spent.SpentRho, budget.Delta)
+	budget.TotalEpsilon = differential.FormatEpsilon(total.Rho, budget.Delta)
+	budget.TotalUnit = string(total.Unit)
+	switch {
+	case recorded == nil && delta == 0:
+		budget.MaxEpsilon = budget.SpentEpsilon // Nothing states the limit.
+	case recorded != nil && recorded.Delta == budget.Delta && recorded.SpentEpsilon > budget.SpentEpsilon:
+		return recorded, nil // The file is from a backup.
+	}
+	return &budget, nil
 }
 
 // loadAccountant keeps the budget apart from trust.json, which the agent drops if it is damaged.

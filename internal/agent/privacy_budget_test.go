@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
@@ -53,14 +54,39 @@ func TestRefreshedBudgetHasTheChargesThatNoRecordStates(t *testing.T) {
 	requireNoError(t, os.WriteFile(directory.getAccountantPath(), wire.AddChecksum([]byte(state)), 0o600))
 	const delta = differential.DefaultDelta
 	recorded := differential.FormatEpsilon(differential.One/100, delta)
-	actual, err := directory.RefreshBudget("lung", workstation.PrivacyBudget{
+	actual, err := directory.RefreshBudget("lung", &workstation.PrivacyBudget{
 		Delta: delta, SpentEpsilon: recorded, TotalEpsilon: recorded, TotalUnit: "workstation",
 	})
 	expected := workstation.PrivacyBudget{
-		Delta: delta, SpentEpsilon: differential.FormatEpsilon(2*differential.One/100, delta),
+		Unit: "workstation", Delta: delta, SpentEpsilon: differential.FormatEpsilon(2*differential.One/100, delta),
 		TotalEpsilon: differential.FormatEpsilon(9*differential.One/100, delta), TotalUnit: "patient",
 	}
-	if err != nil || actual != expected {
+	if err != nil || *actual != expected {
 		t.Errorf("the budget is %+v with error %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestBudgetIsStatedWithoutARecord(t *testing.T) {
+	directory := Directory(t.TempDir())
+	accountant, err := submission.NewAccountant(submission.Accounting{Save: func(state []byte) error {
+		return os.WriteFile(directory.getAccountantPath(), state, 0o600)
+	}})
+	requireNoError(t, err)
+	opening := &submission.Opening{}
+	opening.Settings = membership.Settings{
+		Privacy: membership.PrivacyDifferential, PrivacyUnit: differential.Patient, Delta: 1e-7,
+		RoundRho: differential.One, MaxRho: 3 * differential.One,
+	}
+	requireNoError(t, accountant.ChargeRound(opening))
+	spent := differential.FormatEpsilon(differential.One, 1e-7)
+	expected := workstation.PrivacyBudget{
+		Unit: "patient", Delta: 1e-7, SpentEpsilon: spent, TotalEpsilon: spent, TotalUnit: "patient",
+		MaxEpsilon: differential.FormatEpsilon(3*differential.One, 1e-7), RemainingRoundCount: 2,
+	}
+	if actual, err := directory.RefreshBudget("default", nil); err != nil || actual == nil || *actual != expected {
+		t.Errorf("the budget is %+v with error %v, expected %+v", actual, err, expected)
+	}
+	if actual, err := directory.RefreshBudget("lung", nil); err != nil || actual != nil {
+		t.Errorf("the budget of another study is %+v with error %v, expected none", actual, err)
 	}
 }

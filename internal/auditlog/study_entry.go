@@ -47,6 +47,8 @@ type Study struct {
 	ModelDigest wire.Digest `json:"model_digest,omitzero"`
 	IsEnded     bool        `json:"ended,omitempty"`
 	IsDeleted   bool        `json:"deleted,omitempty"`
+	// EndReason is that of membership.Study.
+	EndReason string `json:"end_reason,omitempty"`
 }
 
 // Task certifies what the workstations of Study train next, or that it is paused or has ended.

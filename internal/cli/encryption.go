@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/agent"
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/durable"
 	"tavora.example/fedledger/internal/keyfile"
@@ -59,14 +60,24 @@ func newEncryptionApplyCommand() *cobra.Command {
 }
 
 // encryptDirectory takes the lock of the directory's process. A running validator may lack the encryption key, and
-// a share key that it deletes meanwhile would be written again.
+// a share key that it deletes meanwhile would be written again. It includes the standby that a workstation runs.
 func encryptDirectory(directory string) ([]string, error) {
 	keyDirectory, unlock, err := lockKeyDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, whose process must be stopped: %w", directory, err)
 	}
 	defer unlock()
-	return keyfile.EncryptKeys(keyDirectory)
+	var standbyPaths []string
+	standby := agent.Directory(directory).GetStandbyDirectory()
+	if _, err := os.Stat(filepath.Join(config.GetKeyDirectory(standby), keyfile.IdentityFileName)); err == nil {
+		if standbyPaths, err = encryptDirectory(standby); err != nil {
+			return nil, err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	paths, err := keyfile.EncryptKeys(keyDirectory)
+	return append(paths, standbyPaths...), err
 }
 
 func lockKeyDirectory(directory string) (keyDirectory string, unlock func(), err error) {

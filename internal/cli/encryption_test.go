@@ -92,3 +92,22 @@ func TestEncryptionApplyAcceptsAnAuditorDirectoryNamedKeys(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEncryptionApplyIncludesTheStandbyOfAWorkstation(t *testing.T) {
+	t.Chdir(t.TempDir())
+	_, keyErr := keyfile.CreateIdentity(".")
+	_, err := founding.InitializeStandby("standby",
+		founding.StandbyApplication{Hospital: "north", Address: "ct.example:7400"})
+	if err := errors.Join(keyErr, err); err != nil {
+		t.Fatal(err)
+	}
+	selectNewEncryptionKey(t)
+	if paths, err := encryptDirectory("."); err != nil || len(paths) != 2 {
+		t.Fatalf("the paths are %q with error %v, expected 2", paths, err)
+	}
+	for _, path := range []string{"identity.key", "standby/keys/identity.key"} {
+		if content, err := os.ReadFile(path); err != nil || !bytes.HasPrefix(content, []byte("age-")) {
+			t.Errorf("%s is not encrypted (read error: %v)", path, err)
+		}
+	}
+}

@@ -232,5 +232,5 @@ func describeNewStudy(change *governance.Change, overview *governance.Overview) 
 	wait = fmt.Sprintf("a due round waits at most %v for the current studies, and delays them by at most %v; "+
 		"the unmasking of each round adds to that", waitTime.Round(time.Second),
 		members.ComputeRoundSchedule().Round(time.Second))
-	return wait, members.DescribeNoise(0, 0, overview.EnrolledSamples)
+	return wait, members.DescribeNoise(0, 0, overview.EnrolledSamples, overview.EnrolledCounts)
 }

@@ -21,7 +21,8 @@ func describePrivacy(privacy membership.Privacy) string {
 
 func describeFoundingPrivacy(members *membership.Membership) string {
 	text := describePrivacy(members.Settings.GetPrivacy())
-	if noise := members.DescribeNoise(0, 0, members.SumEnrolledSamples()); noise != "" {
+	noise := members.DescribeNoise(0, 0, members.SumEnrolledSamples(), members.CountEnrolledWorkstations())
+	if noise != "" {
 		text += "; " + noise
 	}
 	return text
@@ -44,7 +45,8 @@ func describeNoise(overview *governance.Overview, change *governance.Change) str
 	if change != nil && change.Kind != governance.SetConfiguration && members.Settings.Update(change.Settings) != nil {
 		return "" // The ledger rejects the change.
 	}
-	return members.DescribeNoise(overview.SpentRho, overview.AbortedRho, overview.EnrolledSamples)
+	return members.DescribeNoise(overview.SpentRho, overview.AbortedRho, overview.EnrolledSamples,
+		overview.EnrolledCounts)
 }
 
 func newAcceptPrivacyCommand() *cobra.Command {
@@ -123,7 +125,8 @@ func completeSettings(change *governance.Change, overview *governance.Overview) 
 	if setsPolicy && privacy == membership.PrivacyCohort && given["cohort"] == "" {
 		change.Settings["cohort"] = overview.DefaultCohort
 	}
-	if change.Settings, err = overview.Settings.ExpandBudget(change.Settings, overview.SpentRho); err != nil {
+	change.Settings, err = overview.Settings.ExpandBudget(change.Settings, overview.SpentRho+overview.PrepaidRho)
+	if err != nil {
 		return err
 	}
 	var names []string

@@ -32,3 +32,20 @@ func TestProposalAndTermsCountTheAbortedRounds(t *testing.T) {
 		}
 	}
 }
+
+func TestNoiseIsComparedWithTheEnrolledWorkstations(t *testing.T) {
+	manifest, _ := model.NewFlatModel(8)
+	members := &membership.Membership{
+		Hospitals: []membership.Hospital{{Name: "north", Quota: 50}}, Study: membership.NewStudy(manifest),
+		Workstations: []membership.Workstation{
+			{Hospital: "north", MaxSampleCount: 9}, {Hospital: "north", MaxSampleCount: 9},
+			{Hospital: "north", MaxSampleCount: 9, IsRevoked: true},
+		},
+	}
+	err := members.Settings.Update(map[string]string{
+		"privacy": "differential", "privacy_unit": "workstation", "clip_norm": "1", "round_rho": "1", "max_rho": "10",
+	})
+	if text := describeFoundingPrivacy(members); err != nil || !strings.HasSuffix(text, "allow at most 2") {
+		t.Errorf("the text is %q with error %v, expected at most 2 workstations", text, err)
+	}
+}

@@ -80,6 +80,9 @@ func newStudyShowCommand() *cobra.Command {
 			writeTerms(table, overview)
 			fmt.Fprintf(table, "state\t%s\nreleased rounds\t%s\nmodel\t%v\n",
 				summary.State, formatReleases(&summary), summary.Model)
+			if summary.Reason != "" {
+				fmt.Fprintf(table, "reason\t%s\n", summary.Reason)
+			}
 			if summary.IsAborting {
 				fmt.Fprintln(table, "last round\taborted")
 			}

@@ -92,8 +92,8 @@ func printWorkstationStudies(output io.Writer, directory agent.Directory, names 
 			continue
 		}
 		budget, err := printWorkstationRecords(output, studyDirectory.IterateRecords(maxCount))
-		if err == nil && budget != nil {
-			err = printPrivacyBudget(output, directory, name, *budget)
+		if err == nil {
+			err = printPrivacyBudget(output, directory, name, budget)
 		}
 		if err != nil {
 			return err
@@ -180,11 +180,11 @@ func removeUnitlessTotal(budget *workstation.PrivacyBudget) {
 }
 
 func printPrivacyBudget(
-	output io.Writer, directory agent.Directory, study string, recorded workstation.PrivacyBudget,
+	output io.Writer, directory agent.Directory, study string, recorded *workstation.PrivacyBudget,
 ) error {
-	removeUnitlessTotal(&recorded)
+	removeUnitlessTotal(recorded)
 	budget, err := directory.RefreshBudget(study, recorded)
-	if err != nil {
+	if err != nil || budget == nil {
 		return err
 	}
 	fmt.Fprintf(output, "\nPrivacy budget: %s.\n", differential.DescribeEpsilon(budget.SpentEpsilon,

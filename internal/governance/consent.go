@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
@@ -29,7 +30,7 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 		return nil
 	// A new key or new terms void a consent, and only another one restores the access to an ended study's models.
 	case view.IsEnded && (previous.Terms == wire.Digest{} || previous.HasLeft):
-		return fmt.Errorf("study %q has ended", view.GetName())
+		return fmt.Errorf("study %q has ended%s", view.GetName(), strings.TrimSuffix(": "+view.EndReason, ": "))
 	case consent.Terms != view.TermsDigest:
 		return fmt.Errorf("the terms of study %q have digest %v, expected %v; read them again",
 			view.GetName(), view.TermsDigest, consent.Terms)
@@ -40,7 +41,8 @@ func (executor *Executor) checkConsent(hospital *membership.Hospital, consent *m
 		}
 	}
 	return cmp.Or(executor.checkChosenWorkstations(view, hospital.Name, consent),
-		executor.checkOverlap(view, hospital.Name), checkConsentSizes(view, hospital, consent))
+		executor.checkOverlap(view, hospital.Name), executor.checkCompetingQueries(view, hospital.Name),
+		checkConsentSizes(view, hospital, consent))
 }
 
 // checkEvaluators requires that each workstation of consent, which joins a query, may read the models of source. That

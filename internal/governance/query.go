@@ -79,13 +79,27 @@ func checkCohortHospitals(view *membership.Membership) error {
 // query, and one of hospitals is bound to another cohort. It compares hospitals, because two workstations of one
 // hospital may hold the same patients.
 func (executor *Executor) checkOverlap(view *membership.Membership, hospitals ...string) error {
+	return executor.checkOverlapWith(view, hospitals, func(*membership.Study) bool { return true })
+}
+
+// checkCompetingQueries keeps two overlapping queries from each holding one of their common hospitals, which would
+// block both. A hospital that has left the other one has chosen between them.
+func (executor *Executor) checkCompetingQueries(view *membership.Membership, hospital string) error {
+	return executor.checkOverlapWith(view, view.Terms.Participants, func(other *membership.Study) bool {
+		return !executor.isBeforeProtocol6 && !other.Consents[hospital].HasLeft
+	})
+}
+
+func (executor *Executor) checkOverlapWith(
+	view *membership.Membership, hospitals []string, isChecked func(other *membership.Study) bool,
+) error {
 	if !isExactQuery(&view.Study) || view.IsEnded {
 		return nil
 	}
 	cohort := view.ListCohort()
 	for _, record := range view.Studies {
 		other := record.Get()
-		if !isExactQuery(other) {
+		if !isExactQuery(other) || !isChecked(other) {
 			continue
 		}
 		index := slices.IndexFunc(hospitals, func(name string) bool { return executor.isBoundTo(other, name) })
@@ -98,6 +112,19 @@ func (executor *Executor) checkOverlap(view *membership.Membership, hospitals ..
 		}
 		return fmt.Errorf("hospital %q is in the exact query %q with other workstations in its cohort, and the "+
 			"difference of two answers could expose a hospital; %s", hospitals[index], other.GetName(), remedy)
+	}
+	return nil
+}
+
+// FindReleasedOverlap returns a query whose release rules out the exact query of view for ever, or nil.
+func FindReleasedOverlap(view *membership.Membership) *membership.Study {
+	isParticipant := func(name string) bool { return slices.Contains(view.Terms.Participants, name) }
+	for _, record := range view.Studies {
+		other := record.Get()
+		if other.HasReleased && isExactQuery(other) && slices.ContainsFunc(other.Terms.Participants, isParticipant) &&
+			!slices.Equal(other.ListCohort(), view.ListCohort()) {
+			return other
+		}
 	}
 	return nil
 }

@@ -117,6 +117,10 @@ type Overview struct {
 	SpentRho differential.Decimal `json:"spent_rho,omitempty"`
 	// AbortedRho is that of differential.Uncharged, under any current policy.
 	AbortedRho differential.Decimal `json:"aborted_rho,omitempty"`
+	// PrepaidRho is the most that a workstation is known to have spent beyond SpentRho, on uploads to aborted rounds.
+	PrepaidRho differential.Decimal `json:"prepaid_rho,omitempty"`
+	// EnrolledCounts is the result of Membership.CountEnrolledWorkstations.
+	EnrolledCounts map[string]int `json:"-" cbor:"enrolled_counts,omitempty"`
 	// DefaultCohort is the result of Membership.GetDefaultCohort.
 	DefaultCohort string `json:"-" cbor:"default_cohort,omitempty"`
 	// JoinedWorkstations holds the active ones of each hospital that has joined the study with any. The lists are empty

@@ -36,6 +36,8 @@ type StudySummary struct {
 	Lead    string             `json:"lead,omitempty"`
 	Privacy membership.Privacy `json:"privacy"`
 	State   string             `json:"state"`
+	// Reason explains StudyOutOfBudget, or StudyEnded for a query that the ledger has ended without a release.
+	Reason string `json:"reason,omitempty"`
 	// Participation is that of the hospital.
 	Participation    string `json:"participation"`
 	ParticipantCount int    `json:"participant_count"`

@@ -182,6 +182,13 @@ func (membership *Membership) ListRefusingHospitals() (names []string) {
 	return names
 }
 
+// DescribeExhaustedBudget explains IsBudgetExhausted.
+func (study *Study) DescribeExhaustedBudget() string {
+	return fmt.Sprintf("the privacy budget max_rho=%v, which also pays for uploads to aborted rounds, "+
+		"has no room for another round, so training is paused until a quorum approves 'fedledger governance propose "+
+		"settings epsilon=TOTAL rounds=COUNT%s'", study.Settings.MaxRho, study.FormatStudyFlag())
+}
+
 // DescribePrivacyObstacle returns why the policy keeps all workstations of hospital out of rounds, or "".
 func (study *Study) DescribePrivacyObstacle(hospital string) string {
 	policy := study.Settings.GetPolicy()
@@ -192,9 +199,7 @@ func (study *Study) DescribePrivacyObstacle(hospital string) string {
 		return "the cohort is empty, so nobody trains until a quorum approves 'fedledger governance propose settings " +
 			"privacy=cohort'"
 	case study.IsBudgetExhausted:
-		return fmt.Sprintf("the privacy budget max_rho=%v has no room for another round, so training is paused until "+
-			"a quorum approves 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT%s'",
-			policy.MaxRho, study.FormatStudyFlag())
+		return study.DescribeExhaustedBudget()
 	case !accepted.Covers(policy):
 		return accepted.DescribeRefusal(hospital, policy)
 	}

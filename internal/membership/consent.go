@@ -34,6 +34,8 @@ type ConsentHistory struct {
 	HasAddedWorkstations bool `json:"added_workstations,omitempty"`
 	// IsByLaterKey reports that the key of the consent has replaced the hospital's element of Membership.FirstKeys.
 	IsByLaterKey bool `json:"later_key,omitempty"`
+	// IsDeclined marks the departure of a hospital that has never joined.
+	IsDeclined bool `json:"declined,omitempty"`
 	// Choice is set in a departure, unless protocol 5 has lost it.
 	Choice *WorkstationChoice `json:"choice,omitempty"`
 }
@@ -58,6 +60,7 @@ func (consent *Consent) GetChoice() (names []string, isKnown bool) {
 func (consent *Consent) ComputeHistory(previous *Consent) ConsentHistory {
 	history := previous.History
 	history.Choice = nil
+	history.IsDeclined = consent.HasLeft && (history.IsDeclined || previous.Key == identity.PublicKey{})
 	chosen, isKnown := previous.GetChoice()
 	if consent.HasLeft {
 		if isKnown {

@@ -65,10 +65,22 @@ func (settings *Settings) expandEpsilon(values map[string]string) error {
 	return nil
 }
 
+// CountEnrolledWorkstations returns, by hospital name, the number of workstations that are not revoked.
+func (membership *Membership) CountEnrolledWorkstations() map[string]int {
+	counts := map[string]int{}
+	for _, workstation := range membership.Workstations {
+		if !workstation.IsRevoked {
+			counts[workstation.Hospital]++
+		}
+	}
+	return counts
+}
+
 // DescribeNoise returns the budget after spentRho and abortedRho, and compares the noise of a round with its largest
-// signal. The result is empty without differential privacy. enrolledSamples is the result of SumEnrolledSamples.
+// signal. The result is empty without differential privacy. The maps are the results of SumEnrolledSamples and
+// CountEnrolledWorkstations.
 func (membership *Membership) DescribeNoise(
-	spentRho, abortedRho differential.Decimal, enrolledSamples map[string]uint64,
+	spentRho, abortedRho differential.Decimal, enrolledSamples map[string]uint64, enrolledCounts map[string]int,
 ) string {
 	settings := &membership.Settings
 	if !settings.IsDifferential() {
@@ -84,7 +96,7 @@ func (membership *Membership) DescribeNoise(
 		if settings.PrivacyUnit == differential.Patient {
 			unitCount += enrolledSamples[hospital.Name]
 		} else {
-			unitCount += uint64(hospital.Quota)
+			unitCount += uint64(enrolledCounts[hospital.Name])
 		}
 	}
 	if hospitalCount == 0 {

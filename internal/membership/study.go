@@ -20,7 +20,8 @@ type Study struct {
 	Acceptances Acceptances `json:"acceptances,omitempty"`
 	// FormerPolicies is described at RecordFormerPolicies. It is indexed by hospital name, and immutable.
 	FormerPolicies map[string]Policy `json:"former_policies,omitempty"`
-	// IsBudgetExhausted is set between rounds, if another release would exceed Settings.MaxRho.
+	// IsBudgetExhausted is set between rounds, if another release would exceed Settings.MaxRho, or if too few
+	// workstations can pay for one after their uploads to aborted rounds.
 	IsBudgetExhausted bool `json:"budget_exhausted,omitempty"`
 
 	// The remaining fields are zero in study 0. Terms is replaced, and never modified.
@@ -41,6 +42,8 @@ type Study struct {
 	// IsEnded is final. A deleted study has ended, and keeps no model.
 	IsEnded   bool `json:"-" cbor:"ended,omitempty"`
 	IsDeleted bool `json:"-" cbor:"deleted,omitempty"`
+	// EndReason says why the ledger has ended a query without a release.
+	EndReason string `json:"-" cbor:"end_reason,omitempty"`
 }
 
 // GetID returns the study's ID.

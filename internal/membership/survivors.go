@@ -38,8 +38,24 @@ func (directory *Directory) ComputeMinSurvivorCount() int {
 
 // HasEnoughWorkstations is false if a round must abort even if every eligible workstation takes part.
 func (directory *Directory) HasEnoughWorkstations() bool {
+	return directory.areCountsEnough(slices.Clone(directory.eligibleCounts))
+}
+
+// HasEnoughWorkstationsWithout is HasEnoughWorkstations if those with isAbsent take no part.
+func (directory *Directory) HasEnoughWorkstationsWithout(isAbsent func(id uint32) bool) bool {
+	counts := slices.Clone(directory.eligibleCounts)
+	for id, hospital := range directory.hospitalIndexes {
+		if hospital >= 0 && isAbsent(uint32(id)) {
+			counts[hospital]--
+		}
+	}
+	return directory.areCountsEnough(counts)
+}
+
+// areCountsEnough modifies counts, which is indexed by hospital.
+func (directory *Directory) areCountsEnough(counts []int) bool {
 	members := directory.membership
-	counts := slices.DeleteFunc(slices.Clone(directory.eligibleCounts), func(count int) bool { return count == 0 })
+	counts = slices.DeleteFunc(counts, func(count int) bool { return count == 0 })
 	return SumWithoutLargest(counts, 0) >= len(members.ListCohort()) && len(counts) > members.GetMinNeighborCount() &&
 		SumWithoutLargest(counts, members.GetCollusionLimit()) >= directory.ComputeMinSurvivorCount()
 }

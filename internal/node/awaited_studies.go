@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
@@ -15,11 +17,17 @@ type demandTracker struct {
 type demand struct {
 	previousRound uint64
 	hospitalCount int
+	namedAt       time.Time
 }
 
+// demandInterval is how often the same waiting hospitals end a backoff on a busy ledger, as after a repaired trainer.
+const demandInterval = 5 * time.Minute
+
 // listAwaitedStudies returns protocol.Notice.AwaitedStudies. With isIdle no study is due, so a round costs the others
-// nothing. Otherwise a study that keeps aborting needs more waiting hospitals each time, or it would have no backoff.
+// nothing. Otherwise a study that keeps aborting needs more waiting hospitals each time, or demandInterval, or it would
+// have no backoff.
 func (tracker *demandTracker) listAwaitedStudies(isIdle bool) (awaited []membership.StudyID) {
+	now := tracker.Host.Now()
 	for _, view := range tracker.state.Snapshot.ListStudies() {
 		id := view.Membership.GetID()
 		if view.Schedule.Backoff == 0 {
@@ -28,11 +36,12 @@ func (tracker *demandTracker) listAwaitedStudies(isIdle bool) (awaited []members
 		if !view.Schedule.IsBackedOff || view.Task.Number == 0 || id == tracker.state.Study.GetID() {
 			continue
 		}
-		current := demand{view.Schedule.PreviousRound, tracker.countWaitingHospitals(view.Membership)}
+		current := demand{view.Schedule.PreviousRound, tracker.countWaitingHospitals(view.Membership), now}
 		last := tracker.named[id]
-		isNew := current.hospitalCount > last.hospitalCount || current.previousRound == last.previousRound
+		isNew := current.hospitalCount > last.hospitalCount || current.previousRound == last.previousRound ||
+			now.Sub(last.namedAt) >= demandInterval
 		if current.hospitalCount > view.Membership.GetMinNeighborCount() && (isIdle || isNew) {
-			tracker.named[id] = demand{current.previousRound, max(current.hospitalCount, last.hospitalCount)}
+			tracker.named[id] = demand{current.previousRound, max(current.hospitalCount, last.hospitalCount), now}
 			awaited = append(awaited, id)
 		}
 	}

@@ -223,6 +223,14 @@ func TestWaitingWorkstationsEndTheBackoffOnceOnABusyLedger(t *testing.T) {
 	if emptyCount := cluster.GetSnapshot().Domain.Round - firstRound - roundCount; emptyCount != 1 {
 		t.Errorf("the study whose workstations never check in had %d rounds, expected 1", emptyCount)
 	}
+	firstRound = cluster.GetSnapshot().Domain.Round
+	for end := cluster.GetTime().Add(5 * time.Minute); cluster.GetTime().Before(end); firstRound++ {
+		cluster.RunFor(2 * time.Second)
+		cluster.RunRound(active...)
+	}
+	if emptyCount := cluster.GetSnapshot().Domain.Round - firstRound; emptyCount != 1 {
+		t.Errorf("that study had %d rounds in the next 5 minutes, expected 1", emptyCount)
+	}
 }
 
 func TestRoundIsInvestigatedDuringOneOfAStudyWithAnotherLayout(t *testing.T) {

@@ -17,15 +17,21 @@ const lowCoverageRoundCount = 16
 
 var errTooLittleNoise = errors.New("the sum would have too little noise")
 
+// countHospitals returns the number of counts that are not 0.
+func countHospitals(counts []int) int {
+	return len(slices.DeleteFunc(slices.Clone(counts), func(count int) bool { return count == 0 }))
+}
+
 // assignNoise is assignBudgets under differential privacy. Each hospital adds the same variance, whatever its size.
 func (roster *Roster) assignNoise(context *Context) error {
-	countHospitals := func(counts []int) int {
-		return len(slices.DeleteFunc(slices.Clone(counts), func(count int) bool { return count == 0 }))
-	}
 	faultLimit := roster.GetCollusionLimit()
 	honestCount := countHospitals(roster.hospitalCounts) - faultLimit
 	if context.Domain.Round <= context.getLastLowCoverageRound() {
-		honestCount = min(honestCount, countHospitals(context.Directory.GetEligibleCounts())-2*faultLimit)
+		counts := roster.hospitalCounts
+		if context.Snapshot.IsBeforeProtocol6() {
+			counts = context.Directory.GetEligibleCounts()
+		}
+		honestCount = min(honestCount, countHospitals(counts)-2*faultLimit)
 	}
 	calibration := context.Study.NewCalibration(honestCount)
 	weightsByHospital := roster.listWeightsByHospital()

@@ -228,3 +228,14 @@ func TestOpeningStatesWhatWorkstationsHavePaidForAbortedRounds(t *testing.T) {
 	state.executeQuorum(protocol.PayloadResult, protocol.Result{IsModelApplied: true})
 	requireAbortedCount("a release", 2)
 }
+
+func TestRoundsWithMoreNoiseAllowForDropoutsBesideAnAbsentHospital(t *testing.T) {
+	checkIns := listCheckIns([]int{2, 2, 2, 2, 2, 2, 0})
+	isHonest := func(position int) bool { return position >= 4 }
+	state := newNoisyFixture(repeatValue(2, 7), 10)
+	state.sealRoster(checkIns)
+	requireText(t, "the first abort reason", state.closeUploads(isHonest), "too little noise")
+	state.openNextRound()
+	state.sealRoster(checkIns)
+	requireText(t, "the second abort reason", state.closeUploads(isHonest), "")
+}

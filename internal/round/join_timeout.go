@@ -1,23 +1,75 @@
 package round
 
 import (
+	"fmt"
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
 )
 
 // joinTimeout is how long a query with noise waits for each participant to join or decline, because it has only one
-// release. An exact query needs them all.
+// release. An exact query needs them all, and waits that long for the return of one that has left.
 const joinTimeout = membership.Duration(7 * 24 * time.Hour)
+
+// workstationTimeout is how long it then waits for the other workstations, once each hospital has had a check-in.
+const workstationTimeout = membership.Duration(5 * time.Minute)
+
+// findAbsentHospital returns a hospital that takes part in the round but has no check-in, or "".
+func (state *State) findAbsentHospital() string {
+	for index, count := range state.Directory.GetEligibleCounts() {
+		name := state.Membership.Hospitals[index].Name
+		if count > 0 && state.completedCounts[index] == 0 && !state.isExcluded(name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// checkQueryAttendance keeps a query with noise from spending its only release while agents are still being started.
+// An abort before the roster costs no budget.
+func (state *State) checkQueryAttendance() error {
+	study := state.StudyState
+	if study.JoinDue.GetRemaining(state.UnixMillis) == 0 || !state.Study.Settings.IsDifferential() ||
+		state.Snapshot.IsBeforeProtocol6() {
+		return nil
+	}
+	if name := state.findAbsentHospital(); name != "" {
+		return fmt.Errorf("hospital %q has joined, but none of its workstations has checked in; the query waits until "+
+			"one does or the hospital leaves, for up to 7 days from its creation", name)
+	}
+	due := study.Schedule.WorkstationDue
+	if due != (DueTime{}) && state.UnixMillis >= due.SinceUnixMillis && due.GetRemaining(state.UnixMillis) == 0 {
+		return nil
+	}
+	for id, workstation := range state.Membership.Workstations {
+		if state.Directory.GetEligibleHospital(uint32(id)) >= 0 && state.CheckIns[uint32(id)] == nil &&
+			!state.isExcluded(workstation.Hospital) {
+			return fmt.Errorf("workstation %q has not checked in; the query waits up to %v for all that have joined",
+				workstation.Name, workstationTimeout)
+		}
+	}
+	return nil
+}
 
 // updateJoinDue starts the timeout of a new query, and clears one that is over.
 func (state *State) updateJoinDue(view StudyView, isNew bool) {
 	study := &view.Membership.Study
-	if isNew && study.GetQuery() != nil && study.Settings.IsDifferential() {
+	if isNew && study.GetQuery() != nil && (study.Settings.IsDifferential() || !state.Snapshot.IsBeforeProtocol6()) {
 		view.JoinDue = DueTime{state.UnixMillis, joinTimeout}
 	}
-	if study.IsEnded || view.JoinDue.GetRemaining(state.UnixMillis) == 0 {
+	if !state.Snapshot.IsBeforeProtocol6() {
+		// A correction of the agreed time restarts the wait, whose early end could not be undone.
+		view.JoinDue.SinceUnixMillis = min(view.JoinDue.SinceUnixMillis, state.UnixMillis)
+		due := &view.Schedule.WorkstationDue
+		due.SinceUnixMillis = min(due.SinceUnixMillis, state.UnixMillis)
+		if study.GetID() == state.Study.GetID() && *due == (DueTime{}) && len(state.CheckIns) > 0 &&
+			state.Roster == nil && state.findAbsentHospital() == "" {
+			*due = DueTime{state.UnixMillis, workstationTimeout}
+		}
+	}
+	if view.JoinDue.GetRemaining(state.UnixMillis) == 0 {
 		view.JoinDue = DueTime{}
+		view.Schedule.WorkstationDue = DueTime{}
 	}
 }
 

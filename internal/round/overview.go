@@ -24,6 +24,7 @@ func (state *State) GetOverview(hospital string, id membership.StudyID, proposal
 	overview.Model = view.Model
 	overview.SpentRho = view.SpentRho
 	overview.AbortedRho = view.AbortedRho
+	overview.EnrolledCounts = view.Membership.CountEnrolledWorkstations()
 	for _, view := range state.Snapshot.ListStudies() {
 		// A hospital sees its consent at once, although that takes effect in the next round.
 		view.Membership = state.Governance.GetNextMembership().SelectStudy(view.Membership.GetID())
@@ -40,6 +41,10 @@ func (view StudyView) Summarize(hospital string) governance.StudySummary {
 	summary.Model = view.Model
 	summary.Budget = view.Membership.Settings.GetBudget(view.SpentRho)
 	summary.Uncharged = view.GetUncharged(&view.Membership.Settings)
+	summary.Reason = view.Membership.EndReason
+	if summary.State == governance.StudyOutOfBudget {
+		summary.Reason = view.Membership.DescribeExhaustedBudget()
+	}
 	if summary.State == governance.StudyActive && view.Task.Number == 0 && view.Task.Digest != (wire.Digest{}) {
 		summary.State = governance.StudyWaiting
 	}

@@ -2,7 +2,6 @@ package round_test
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -305,12 +303,10 @@ func TestCorrectionOfTheAgreedTimeDoesNotEndTheWaitForJoins(t *testing.T) {
 	requireEqual(t, "the task before the correction", ledger.getStudy(1).Task.Number, 0)
 	ledger.advanceTime(-10 * time.Minute)
 	ledger.endForChange()
-	knownissue.ExpectFailure(t, "an agreed time before a query's creation ends its wait for joins", func() error {
-		if number := ledger.getStudy(1).Task.Number; number != 0 {
-			return fmt.Errorf("the query has task %d, expected none for 7 days", number)
-		}
-		return nil
-	})
+	requireEqual(t, "the task after the correction", ledger.getStudy(1).Task.Number, 0)
+	ledger.advanceTime(7 * 24 * time.Hour)
+	ledger.endForChange()
+	ledger.publishRound(1)
 }
 
 func TestUnjoinedQueryOfALeadBlocksNoOtherCohort(t *testing.T) {
@@ -320,13 +316,13 @@ func TestUnjoinedQueryOfALeadBlocksNoOtherCohort(t *testing.T) {
 	ledger.joinStudy(2, 0)
 	ledger.leaveStudy(2, 1)
 	ledger.publishRound(ledger.startStudy(newQueryChange("ages", []int{1, 2, 3}, false)))
-	ledger.requireOutcome(1, ledger.signConsent(1, ledger.newConsent(1, 2)), "could expose a hospital")
+	ledger.requireOutcome(1, ledger.signConsent(1, ledger.newConsent(1, 2)), "has ended")
 }
 
 // The second query exists before anybody joins the first, so only the consents keep their answers apart.
 func TestHospitalJoinsOnlyOneOfTwoOverlappingQueries(t *testing.T) {
 	const (
-		finalRefusal = "could expose a hospital; use that cohort"
+		finalRefusal = `has ended: the exact query "first" has released another cohort`
 		leaveAdvice  = `could expose a hospital; it can leave "first" and join in a later round`
 	)
 	leave := func(ledger *studyLedger) { ledger.leaveStudy(1, 0) }
@@ -354,4 +350,16 @@ func TestHospitalJoinsOnlyOneOfTwoOverlappingQueries(t *testing.T) {
 			ledger.requireOutcome(0, ledger.signConsent(0, ledger.newConsent(0, 2)), test.expected)
 		})
 	}
+}
+
+func TestOverlappingQueriesCannotEachHoldACommonHospital(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.applyChange(newQueryChange("first", []int{0, 1, 2}, false))
+	ledger.applyChange(newQueryChange("second", []int{1, 2, 3}, false))
+	ledger.joinStudy(2, 3)
+	ledger.joinStudy(1, 1)
+	ledger.requireOutcome(2, ledger.signConsent(2, ledger.newConsent(2, 2)), `"h1" is in the exact query "first"`)
+	ledger.joinStudy(1, 0, 2)
+	ledger.endForChange()
+	ledger.publishRound(1)
 }

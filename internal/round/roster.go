@@ -84,6 +84,10 @@ func (state *State) sealRoster() {
 		return
 	}
 	state.removeExcludedCheckIns()
+	if err := state.checkQueryAttendance(); err != nil {
+		state.abortRound(err)
+		return
+	}
 	roster := &Roster{positions: map[uint32]int{}, hospitalCounts: state.completedCounts}
 	roster.Domain = state.Domain
 	roster.ValidatorCount = len(state.Committee.Keys)

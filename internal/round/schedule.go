@@ -46,6 +46,8 @@ type Schedule struct {
 	IsBackedOff bool `cbor:",omitempty"`
 	// IdleRoundCount counts the study's latest rounds that had no check-in or ended for a change.
 	IdleRoundCount uint64 `cbor:",omitempty"`
+	// WorkstationDue is zero until each hospital of a query has had a check-in in one round.
+	WorkstationDue DueTime `cbor:",omitzero"`
 }
 
 func (snapshot *Snapshot) isScheduled() bool {

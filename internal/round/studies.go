@@ -32,7 +32,7 @@ func (state *State) carryStudies(next *Snapshot, transition *governance.Transiti
 				Header: state.newHeader(auditlog.TypeStudy), Study: id, IsEnded: true, IsDeleted: true,
 			})
 		case study == nil:
-		case isEdited, id == state.Study.GetID(), state.isAwaited(id),
+		case isEdited, id == state.Study.GetID(), state.isAwaited(id), state.mayEndQuery(next, study),
 			mayTasksChange && !study.IsEnded, state.hasInvestigationFailed(id), state.hasJoinTimedOut(id),
 			next.needsLowerCollusionLimit(study):
 			state.carryStudy(next, id, transition.Replacements[id])
@@ -57,16 +57,20 @@ func (state *State) carryStudy(next *Snapshot, id membership.StudyID, replacemen
 		view.Model = first.Digest
 		view.Models = []protocol.RetainedModel{first}
 	}
+	state.updateJoinDue(view, !isKnown)
 	state.updateStudyRecord(next, view)
 	view.Membership = next.Membership.SelectStudy(id)
 	if study := &view.Membership.Study; !isKnown || study.TermsDigest != previous.Membership.TermsDigest ||
 		study.IsEnded != previous.Membership.IsEnded {
 		state.appendEntry(auditlog.Study{
 			Header: state.newHeader(auditlog.TypeStudy), Study: id, Terms: study.Terms, TermsDigest: study.TermsDigest,
-			ModelDigest: view.Model, IsEnded: study.IsEnded,
+			ModelDigest: view.Model, IsEnded: study.IsEnded, EndReason: study.EndReason,
 		})
 	}
-	state.updateJoinDue(view, !isKnown)
+	if view.Membership.IsEnded {
+		view.JoinDue = DueTime{}
+		view.Schedule.WorkstationDue = DueTime{}
+	}
 	if next.isScheduled() || view.Task.Digest != (wire.Digest{}) {
 		state.scheduleStudy(view, next.IsHalted)
 	}
@@ -91,6 +95,10 @@ func (state *State) updateStudyRecord(next *Snapshot, view StudyView) {
 	stored := next.Membership.GetStudy(view.Membership.GetID())
 	study := *stored
 	study.IsBudgetExhausted = study.Settings.IsBudgetExhaustedAt(view.SpentRho)
+	if reason := state.findEndReason(next, view); reason != "" {
+		study.IsEnded = true
+		study.EndReason = reason
+	}
 	if terms := study.Terms; terms != nil && terms.RoundLimit != 0 && view.ReleaseCount >= terms.RoundLimit {
 		study.IsEnded = true
 	}

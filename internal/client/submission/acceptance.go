@@ -63,16 +63,21 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 	if isValid && isKnownKey && stated.Supersedes(pinned) {
 		pinned = stated
 	}
-	if pinned != trust.acceptance {
+	// The operator's confirmation of an acceptance outlasts the next replacement of the key.
+	isConfirmed := pinned.IsSigned() && pinned.Key == source.ConfirmedKey && pinned.Verify(opening.Domain.Ledger) ||
+		pinned == trust.acceptance && trust.isAcceptanceConfirmed
+	if pinned != trust.acceptance || isConfirmed != trust.isAcceptanceConfirmed {
 		trust.acceptance = pinned
+		trust.isAcceptanceConfirmed = isConfirmed
 		trust.revision++
 	}
 	accepted := pinned.Policy
 	former, isRecorded := opening.FormerPolicies[source.Hospital]
-	if isRecorded && !former.Covers(policy) && (!isValid || stated.Key != source.ConfirmedKey) {
+	if isRecorded && !former.Covers(policy) && (!isConfirmed || stated != pinned) {
 		accepted = former
 		isKnownKey = false
 	}
+	hospital := opening.Hospitals[membership.FindHospital(opening.Hospitals, source.Hospital)]
 	study := membership.Study{
 		Settings: opening.Settings, Acceptances: opening.Acceptances,
 		IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
@@ -82,6 +87,10 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 		return errors.New(obstacle)
 	case accepted.Covers(policy):
 		return nil
+	case isValid && !isKnownKey && stated.Key != hospital.Key:
+		return fmt.Errorf("privacy=%s is accepted only by a retired key of hospital %q; its operator runs 'fedledger "+
+			"hospital accept-privacy %[1]s', and sets the current key as hospital_key in config.toml",
+			policy.Privacy, source.Hospital)
 	case isValid && !isKnownKey:
 		return fmt.Errorf("privacy=%s is accepted by %s",
 			policy.Privacy, describeUnknownKey(stated.Key, source.Hospital))

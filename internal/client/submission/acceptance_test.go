@@ -156,3 +156,41 @@ func TestNewWorkstationRefusesWhatOnlyAnUnconfirmedKeyAccepts(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmedAcceptanceOutlastsASecondReplacementOfTheKey(t *testing.T) {
+	var keys [3]*identity.PrivateKey
+	for index := range keys {
+		keys[index] = identity.NewKeyFromSeed(wire.Digest{byte(index)})
+	}
+	ledger := wire.Digest{3}
+	exact := membership.Settings{Privacy: membership.PrivacyExact}
+	hospitals := []membership.Hospital{{Name: "own", Key: keys[0].GetPublicKey()}}
+	founding := &membership.Membership{Hospitals: hospitals}
+	founding.Settings = membership.Settings{Privacy: membership.PrivacyCohort, Cohort: "a,b,c,d"}
+	committee := membership.NewCommittee(ledger, membership.FirstEpoch, hospitals)
+	acceptance := membership.SignAcceptance(keys[1], ledger, exact.GetPolicy(), 1)
+	checkWithKey := func(trust *Trust, key *identity.PrivateKey) error {
+		opening := &Opening{Opening: protocol.Opening{
+			Domain: committee.GetDomain(1), Settings: exact,
+			Hospitals:      []membership.Hospital{{Name: "own", Key: key.GetPublicKey()}},
+			FormerPolicies: map[string]membership.Policy{"own": founding.Settings.GetPolicy()},
+			Acceptances:    membership.Acceptances{"own": *acceptance},
+		}}
+		return trust.CheckAcceptance(opening, AcceptanceSource{"own", "", founding, key.GetPublicKey()})
+	}
+	trust := NewTrust(committee, hospitals)
+	for _, key := range keys[1:] {
+		if err := checkWithKey(trust, key); err != nil {
+			t.Fatal(err)
+		}
+		state, _ := trust.MarshalState(0)
+		trust = NewTrust(committee, hospitals)
+		if err := trust.RestoreState(state); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := checkWithKey(NewTrust(committee, hospitals), keys[2])
+	if err == nil || !strings.Contains(err.Error(), "accept-privacy") {
+		t.Errorf("the refusal of a new workstation is %v, expected one that names accept-privacy", err)
+	}
+}

@@ -9,7 +9,6 @@ import (
 
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/wire"
-	"tavora.example/fedledger/internal/wire/canonical"
 )
 
 // Accounting has the fields of the public workstation.Accounting, which describes them.
@@ -22,8 +21,9 @@ type Accounting struct {
 
 // account is what one study has cost.
 type account struct {
-	Unit     differential.Unit    `json:"privacy_unit"`
-	SpentRho differential.Decimal `json:"spent_rho"`
+	// Budget and Delta are those after the last charge. An earlier release has stored only Unit and SpentRho.
+	differential.Budget
+	Delta float64 `json:"delta,omitempty"`
 }
 
 // accountantState is the format of Accounting.State.
@@ -31,6 +31,7 @@ type accountantState struct {
 	Studies map[string]account `json:"studies"`
 	// Charges exceeds the sum over Studies if the ledger has stated charges that this state had lost.
 	differential.Charges
+	releases
 }
 
 func (spent account) getCharges() differential.Charges {
@@ -113,11 +114,13 @@ func (accountant *Accountant) GetBudget(opening *Opening) (*differential.Budget,
 	return budget, accountant.state.newTotal(charges)
 }
 
-// GetSpent returns what the study with name has cost by the accountant's own record, and what all studies have.
-func (accountant *Accountant) GetSpent(name string) (differential.Decimal, Total) {
+// GetSpent returns the budget and the delta of the study with name at its last charge, or zero, and what all studies
+// have cost. A state of protocol 5 has only Unit and SpentRho.
+func (accountant *Accountant) GetSpent(name string) (budget differential.Budget, delta float64, total Total) {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
-	return accountant.state.Studies[name].SpentRho, accountant.state.newTotal(accountant.state.Charges)
+	spent := accountant.state.Studies[name]
+	return spent.Budget, spent.Delta, accountant.state.newTotal(accountant.state.Charges)
 }
 
 func (accountant *Accountant) getBudgetLocked(
@@ -165,7 +168,7 @@ func (accountant *Accountant) checkRoundLocked(opening *Opening) error {
 		return fmt.Errorf("the ledger has privacy=%s, but this workstation sets max_epsilon",
 			opening.Settings.GetPrivacy())
 	case budget == nil:
-		return nil
+		return accountant.state.checkQueryCohort(opening)
 	case accountant.save == nil:
 		return errors.New("the ledger has privacy=differential, which needs a Config.Accountant with Save")
 	case otherUnit != "":
@@ -196,8 +199,17 @@ func (accountant *Accountant) ChargeRound(opening *Opening) error {
 		return err
 	}
 	accountant.state.Charges = charges.Add(differential.NewCharges(budget.Unit, budget.RoundRho))
-	accountant.state.Studies[opening.getStudyName()] = account{budget.Unit, budget.SpentRho + budget.RoundRho}
-	if err := accountant.save(wire.AddChecksum(canonical.EncodeJSON(accountant.state))); err != nil {
+	budget.SpentRho += budget.RoundRho
+	accountant.state.Studies[opening.getStudyName()] = account{*budget, opening.Settings.GetDelta()}
+	return accountant.saveLocked()
+}
+
+func (accountant *Accountant) saveLocked() error {
+	if accountant.save == nil {
+		return nil // No round with noise is admitted then.
+	}
+	state, _ := json.Marshal(accountant.state) // Its only float is a valid delta.
+	if err := accountant.save(wire.AddChecksum(state)); err != nil {
 		return fmt.Errorf("save the spent privacy budget: %w", err)
 	}
 	return nil

@@ -36,6 +36,8 @@ type Trust struct {
 	longestCheckpoint string
 	// acceptance is what CheckAcceptance has pinned. Its Key is zero before the first call.
 	acceptance membership.Acceptance
+	// isAcceptanceConfirmed reports that AcceptanceSource.ConfirmedKey was once the key of acceptance.
+	isAcceptanceConfirmed bool
 	// hospitalKey is the key that may join a study: the first that this workstation has known, or that of acceptance.
 	hospitalKey identity.PublicKey
 	// joined is the latest consent that a trusted key has given with this workstation.

@@ -47,6 +47,8 @@ type trustState struct {
 	HospitalKey     identity.PublicKey        `json:"hospital_key,omitzero"`
 	JoinedTerms     wire.Digest               `json:"joined_terms,omitzero"`
 	WideningCount   uint64                    `json:"widening_count,omitzero"`
+
+	IsAcceptanceConfirmed bool `json:"acceptance_confirmed,omitzero"`
 }
 
 // MarshalState returns the argument of RestoreState and its revision, or nil if that is still knownRevision.
@@ -62,7 +64,7 @@ func (trust *Trust) MarshalState(knownRevision uint64) (state []byte, revision u
 		Validators: trust.validators, ValidatorEpoch: trust.verifier.GetEpoch(), CertifiedName: trust.certifiedName,
 		Standbys: trust.standbys, Opening: trust.opening.proof, FormerAddresses: trust.formerAddresses,
 		Acceptance: trust.acceptance, HospitalKey: trust.hospitalKey, JoinedTerms: trust.joined.terms,
-		WideningCount: trust.joined.wideningCount,
+		WideningCount: trust.joined.wideningCount, IsAcceptanceConfirmed: trust.isAcceptanceConfirmed,
 	}
 	if len(trust.pins) > 0 {
 		current.Receipt, current.LaterPins = trust.pins[0], trust.pins[1:]
@@ -125,6 +127,7 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	trust.certifiedName = state.CertifiedName
 	trust.standbys = state.Standbys
 	trust.acceptance = state.Acceptance
+	trust.isAcceptanceConfirmed = state.IsAcceptanceConfirmed
 	trust.hospitalKey = cmp.Or(state.HospitalKey, state.Acceptance.Key, trust.hospitalKey)
 	trust.joined = joinedConsent{state.JoinedTerms, state.WideningCount}
 	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)

@@ -49,7 +49,7 @@ func (schedule *Schedule) drawBudget(random *rand.Rand) {
 // findBudgetChange returns a budget with two more rounds if the ledger or a workstation has none left, or else nil.
 func (history *history) findBudgetChange(overview *governance.Overview) *governance.Change {
 	settings := &overview.Settings
-	spentRho := overview.SpentRho
+	spentRho := overview.SpentRho + overview.PrepaidRho
 	for _, workstation := range history.world.workstations {
 		if workstation.isAlwaysLive {
 			spentRho = max(spentRho, workstation.account.refusedAtRho)

@@ -1,0 +1,28 @@
+# A query ran without a hospital that had joined, or waited for ever
+
+**Found by** a model's trial of studies and queries, and by earlier reviews.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The last of four hospitals started its agent 50 s after its join. The only release counted 300 of 400 patients | The last join issued the task, and its round took whoever had checked in | The round aborts before its roster, which costs no budget, while a joined hospital has no check-in. That lasts until 7 days after the creation. It then waits 5 minutes for further workstations |
+| One decline left a query `waiting` for ever | Its signed `collusion_limit` needed all four hospitals | The ledger ends a query that cannot run. The log, `study show` and `query result` give the reason |
+| A correction of clocks ended the wait for joins | A time before the start counted as a timeout | The wait starts again at the corrected time |
+| Two overlapping exact queries each held some of their common hospitals | A join was checked only against the hospital's own consents | It is checked against those of all participants, unless the hospital has left the other query. A release ends the queries that it rules out |
+
+A decline is final, but a hospital that has joined and left may return within the 7 days.
+
+**Failed attempt.** Ending a query at any departure failed `simulation.TestEachKindOfStudyBesideAMember`, whose hospitals leave and return. That is their only way to pause.
+
+**Cost.** A joined hospital whose agents stay off delays a query with noise by up to 7 days, unless it leaves, and a workstation that is off by 5 minutes. Each aborted round computes the sums again.
+
+## Other long waits
+
+| Wait | Result |
+|---|---|
+| A repaired study stayed in a backoff of up to an hour on a busy ledger | Its waiting hospitals now end the backoff every 5 minutes. A study that stays broken holds the ledger for one `check_in_timeout` as often |
+| One silent hospital delays a query with noise by 7 days | No rule can tell it from one whose board meets next week, and the release cannot be repeated. A quorum can end the query and propose it without that hospital, at no cost in budget |
+| A query waits for its `training_time` behind an idle study 0 | Failed attempt: opening a study in a backoff only if no other has a task. A study that was due again after seconds then waited behind another's training time, and `light.TestShortRoundsDoNotRestartTheDownloadOfALargeModel` failed. The wait is at most the query's own `training_time`, 30 s by default |
+
+**Tests.** In package `round`: `TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined`, `TestQueryThatCannotRunEndsWithItsReason`, `TestQueryWaitsForTheReturnOfAHospitalThatHasJoined`,
+`TestCorrectionOfTheAgreedTimeDoesNotEndTheWaitForJoins`, `TestOverlappingQueriesCannotEachHoldACommonHospital` and `TestReleaseEndsAnOverlappingExactQuery`.
+Also `node.TestWaitingWorkstationsEndTheBackoffOnceOnABusyLedger`.

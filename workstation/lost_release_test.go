@@ -1,0 +1,71 @@
+package workstation
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/membership"
+)
+
+// releaseAndRestart masks an update for an opening after edit, and returns the accounting of the next process.
+func releaseAndRestart(t *testing.T, outcome string, edit func(*submission.Opening)) (config Accounting) {
+	cluster := newCluster(t, 4, 1)
+	config.Save = func(state []byte) error {
+		config.State = state
+		return nil
+	}
+	round := cluster.joinRound(1, cluster.newClient(0, Config{Accountant: requireValue(NewAccountant(config))}))[0]
+	edit(round.opening)
+	requireValue(round.MaskEncoded(func([]int32) {}))
+	cluster.EndRound(outcome)
+	requireValue(round.client.WaitForResult(t.Context(), 1))
+	return config
+}
+
+func TestLostExactQueryAdmitsNoOtherCohort(t *testing.T) {
+	setCohort := func(opening *submission.Opening, names ...string) *submission.Opening {
+		opening.Terms = &membership.Terms{Plan: membership.Plan{Query: &membership.Query{Workstations: names}}}
+		return opening
+	}
+	for outcome, isBound := range map[string]bool{
+		auditlog.OutcomePublished: true, auditlog.OutcomeFailed: true, auditlog.OutcomeAborted: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			accountant := requireValue(newAccountant(releaseAndRestart(t, outcome, func(opening *submission.Opening) {
+				setCohort(opening, "a", "b", "c", "d")
+			})))
+			sameErr := accountant.CheckRound(setCohort(&submission.Opening{}, "d", "c", "b", "a"))
+			subsetErr := accountant.CheckRound(setCohort(&submission.Opening{}, "a", "b", "c"))
+			if sameErr != nil || (subsetErr != nil) != isBound {
+				t.Errorf("%s: the same cohort has error %v and a subset %v", outcome, sameErr, subsetErr)
+			}
+		})
+	}
+}
+
+func TestLostReleaseOfACohortAdmitsNoOtherWeight(t *testing.T) {
+	setCohort := func(opening *submission.Opening) {
+		opening.Settings.Privacy = membership.PrivacyCohort
+		opening.Settings.Cohort = "a,b,c,d"
+	}
+	var config Accounting
+	synctest.Test(t, func(t *testing.T) { config = releaseAndRestart(t, auditlog.OutcomePublished, setCohort) })
+	for _, sampleCount := range []uint32{testSampleCount, testSampleCount - 1} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newCluster(t, 4, 1)
+			client := cluster.newClient(0, Config{Accountant: requireValue(NewAccountant(config))})
+			round := requireValue(client.WaitForRound(t.Context(), 1))
+			if err := round.CheckIn(t.Context(), sampleCount); err != nil {
+				t.Fatal(err)
+			}
+			cluster.SealRoster()
+			requireValue(round.WaitForRoster(t.Context()))
+			setCohort(round.opening)
+			if _, err := round.MaskEncoded(func([]int32) {}); (err == nil) != (sampleCount == testSampleCount) {
+				t.Errorf("the error with %d samples is %v, expected one only for another weight", sampleCount, err)
+			}
+		})
+	}
+}
