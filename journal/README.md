@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Access and acceptances that outlast a decision](remaining-access.md) | |
 | [Measured error](measured-error.md) | |
 | [One due time for a task](task-due-time.md) | |
 | [Sealing and delivering batches](sealing-rule.md) | |
@@ -220,6 +221,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [After a second replacement of its key, a hospital's workstations refused each round](bug-second-key-replacement-stops-workstations.md) | |
+| [A quorum's return to backups forgot its releases](bug-restore-forgets-a-release.md) | |
+| [A query ran without a hospital that had joined, or waited for ever](bug-query-omits-or-awaits-a-hospital.md) | |
+| [A proposal compared its noise with the quotas](bug-noise-compared-with-quotas.md) | |
+| [`encryption apply` left the key of a workstation's standby in plaintext](bug-encryption-skips-the-standby.md) | |
 | [A CPU spike kept a dead reverse connection for 27 s](bug-starvation-keeps-a-dead-reverse-connection.md) | |
 | [A standby stopped when its workstation's studies ended](bug-standby-ends-with-the-studies.md) | |
 | [Restarts ended check-in before `task.deadline`](bug-restarts-shorten-the-training-time.md) | |
