@@ -19,6 +19,10 @@ after its client had left, and a client that did not read held its response with
 - Each route has 8 slots. A slot is free once the inspection has run *and* the response is written, for which a client has 30 s.
   One pool for all routes was rejected, because viewers could then fail `/healthz`, on which orchestrators restart a validator.
 
+A model's trial of that fix found two more ways. Eight requests whose announced body never came held their slots for good, because the server reads a body before it
+writes a large response. And 800 connections with headers of 1 MB took 450 MB before any slot. A port now takes 512 connections, headers of 64 KiB, and 10 s for a whole request
+(`validator.TestUnfinishedRequestsAreBoundedInTimeSizeAndNumber`, which failed first).
+
 In the case that showed the bug, the validator's peak is now 247 MB, and all four pages get the answer (one run, on three cores of a loaded machine).
 
 **Cost.** Eight clients that do not read can make their route answer 503 for 30 s. A client that cycles through more than 64 MiB of

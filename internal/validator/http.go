@@ -14,10 +14,19 @@ import (
 	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
+// These bound the memory of one port's requests. The header has room for the cookies of a sign-on proxy.
+const (
+	maxHTTPConnections = 512
+	maxHTTPHeaderBytes = 64 << 10
+)
+
 // startHTTPServer serves handler on listener until stop is called.
 func startHTTPServer(listener net.Listener, handler http.Handler) (stop func()) {
-	listener = netutil.LimitListener(listener, descriptors.GetShares().HTTPConnections)
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	listener = netutil.LimitListener(listener, min(descriptors.GetShares().HTTPConnections, maxHTTPConnections))
+	server := &http.Server{
+		Handler: handler, MaxHeaderBytes: maxHTTPHeaderBytes,
+		ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
+	}
 	go func() { _ = server.Serve(listener) }()
 	return func() {
 		_ = server.Close()
