@@ -14,7 +14,10 @@ The ledger also counts the consents that end a departure or add a workstation. A
 **Failed attempt.** Pinning the key at the first opening of any study passed the unit test, but not the trial's case without `hospital_key`: the client of a study that
 does not exist yet gets no opening at all. It would also have left out a workstation that first starts after the replacement.
 
-**Cost.** After a replacement, each workstation needs `hospital_key` for a new study or a wider consent, as those of founders did. `workstation join` sets it.
+**Follow-up.** A model's trial of the fix enrolled an excluded workstation's key under an included name, and a revoked one again, and then renewed. Such enrollments now count too
+(`round.TestEnrollmentThatBringsBackAKeyWidensEachConsent`). The study `default` has no consent for single workstations, so there only stopping a revoked agent keeps it out.
+
+**Cost.** After a replacement or a member's promotion, each workstation needs `hospital_key` for a new study or a wider consent, as those of founders did. `workstation join` sets it.
 The history is unsigned, so it holds against a quorum's votes, and not against one that certifies false openings. That quorum could also replay the hospital's own earlier consent.
 
 **Tests.** `submission.TestReplacedKeyWidensNoConsentOfALaterHospital`, `round.TestLedgerCountsEachWideningOfAConsent`.

@@ -15,6 +15,9 @@ It omits the total in the records of the previous release.
 
 **Rejected on paper.** Counting all lost charges four times needs no change of the ledger, but would cost a workstation with `max_epsilon` three quarters of its budget after a lost disk.
 
+**Follow-up.** In a model's trial of the fix, the rounds that a workstation had missed in one study absorbed a lost charge of the other unit: 4.162 for a true 6.909.
+Each unit is now merged by itself (`workstation.TestMissedRoundsHideNoLostChargeOfAnotherUnit`).
+
 **Cost.** One more number for each workstation in snapshots and rosters. The ledger has no unit for the charges of protocol 5, so those count four times after a lost disk.
 
 **Tests.** `workstation.TestTotalEpsilonHoldsForItsUnit`, `workstation.TestLimitConvertsTheChargesOfALostDisk`, `round.TestRosterStatesTheChargesOfEachUnit`,

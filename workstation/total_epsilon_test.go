@@ -81,3 +81,13 @@ func TestLimitConvertsTheChargesOfALostDisk(t *testing.T) {
 		requireErrorText(t, accountant.ChargeRound(opening), expected)
 	}
 }
+
+func TestMissedRoundsHideNoLostChargeOfAnotherUnit(t *testing.T) {
+	accountant := requireValue(newAccountant(Accounting{Save: func([]byte) error { return nil }}))
+	opening := newUnitOpening("lung", differential.Patient)
+	opening.SpentRho = 2 * testRoundRho
+	accountant.AdoptTotal(opening, differential.NewCharges(differential.Workstation, testRoundRho))
+	if _, total := accountant.GetBudget(opening); total.Rho != 6*testRoundRho {
+		t.Errorf("the total is %+v, expected %v", total, 6*testRoundRho)
+	}
+}

@@ -151,10 +151,10 @@ func (charges Charges) Subtract(other Charges) Charges {
 	return Charges{charges.TotalRho - other.TotalRho, charges.PatientRho - other.PatientRho}
 }
 
-// Merge returns the least charges that cover both, which are records of the same workstation.
+// Merge returns the least charges that cover both in each unit, which are records of the same workstation.
 func (charges Charges) Merge(other Charges) Charges {
 	patientRho := max(charges.PatientRho, other.PatientRho)
-	return Charges{max(other.TotalRho, charges.TotalRho+patientRho-charges.PatientRho), patientRho}
+	return Charges{patientRho + max(charges.TotalRho-charges.PatientRho, other.TotalRho-other.PatientRho), patientRho}
 }
 
 // GetRho returns the cost for unit. One patient can move a workstation's clipped update by twice clip_norm, which

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -108,13 +109,7 @@ func (executor *Executor) recordConsent(
 		// No join can follow, and the names would count in checkConsentSizes.
 		stored.History.Choice = &membership.WorkstationChoice{}
 	}
-	consents := map[string]membership.Consent{}
-	maps.Copy(consents, study.Consents)
-	consents[hospital.Name] = stored
-	study.Consents = consents
-	executor.openDraft()
-	executor.draft.members.PutStudy(study)
-	executor.next = executor.draft.members
+	executor.storeConsent(study, hospital.Name, stored)
 	return auditlog.Consent{
 		Header: executor.newHeader(auditlog.TypeConsent), Hospital: hospital.Name, Consent: *consent,
 	}, nil
@@ -129,4 +124,52 @@ func (executor *Executor) isConsentKept(view *membership.Membership, hospital st
 	names, isKnown := consent.GetChoice()
 	return !executor.isBeforeProtocol6 && membership.FindHospital(view.Hospitals, hospital) >= 0 &&
 		(len(names) > 0 || !isKnown || consent.History.HasAddedWorkstations)
+}
+
+// countRestoredKeys precedes the commit of enrollments. One that ends the revocation of a key, or gives it another
+// name, can bring back an excluded workstation, and so widens each consent of hospital.
+func (executor *Executor) countRestoredKeys(hospital string, enrollments []Enrollment) {
+	if executor.isBeforeProtocol6 || !executor.restoresKey(hospital, enrollments) {
+		return
+	}
+	for _, stored := range executor.draft.members.ListStudies() {
+		if consent, isFound := stored.Consents[hospital]; isFound && !stored.IsEnded {
+			consent.History.WideningCount++
+			executor.storeConsent(*stored, hospital, consent)
+		}
+	}
+}
+
+func (executor *Executor) restoresKey(hospital string, enrollments []Enrollment) bool {
+	if len(enrollments) == 0 {
+		return false
+	}
+	replaced := executor.state.ReplacedKeys[hospital]
+	isKnown := map[[keyPrefixBytes]byte]bool{}
+	for prefix := range slices.Chunk(replaced.Prefixes, keyPrefixBytes) {
+		isKnown[[keyPrefixBytes]byte(prefix)] = true
+	}
+	activeKeys := map[string]identity.PublicKey{}
+	for _, id := range executor.draft.idsByHospital[hospital] {
+		workstation := &executor.draft.members.Workstations[id]
+		isKnown[[keyPrefixBytes]byte(workstation.Key[:])] = true
+		if !workstation.IsRevoked {
+			activeKeys[workstation.Name] = workstation.Key
+		}
+	}
+	return slices.ContainsFunc(enrollments, func(enrollment Enrollment) bool {
+		return activeKeys[enrollment.Name] != enrollment.Key &&
+			(replaced.IsTruncated || isKnown[[keyPrefixBytes]byte(enrollment.Key[:])])
+	})
+}
+
+// storeConsent gives the next membership study with the consent of hospital.
+func (executor *Executor) storeConsent(study membership.Study, hospital string, consent membership.Consent) {
+	consents := map[string]membership.Consent{}
+	maps.Copy(consents, study.Consents)
+	consents[hospital] = consent
+	study.Consents = consents
+	executor.openDraft()
+	executor.draft.members.PutStudy(study)
+	executor.next = executor.draft.members
 }

@@ -182,6 +182,7 @@ func (executor *Executor) executeOwnAction(hospital identity.HospitalIndex, acti
 	if err != nil {
 		return err
 	}
+	executor.countRestoredKeys(executor.current.Hospitals[hospital].Name, action.Enroll)
 	executor.recordReplacedKeys(executor.current.Hospitals[hospital].Name, edited)
 	isChanged := executor.draft.commitExcerpt(edited)
 	if isChanged {

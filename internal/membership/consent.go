@@ -28,7 +28,8 @@ type Consent struct {
 
 // ConsentHistory is what the ledger keeps of a hospital's earlier consents to one study.
 type ConsentHistory struct {
-	// WideningCount counts the consents that have ended a departure or added a workstation.
+	// WideningCount counts the consents that have ended a departure or added a workstation, and the enrollments
+	// that have restored or renamed a workstation's key.
 	WideningCount uint64 `json:"widening_count,omitempty"`
 	// HasAddedWorkstations reports that one of them had workstations outside the choice before it.
 	HasAddedWorkstations bool `json:"added_workstations,omitempty"`

@@ -74,3 +74,27 @@ func TestLedgerCountsEachWideningOfAConsent(t *testing.T) {
 	forged.History.WideningCount = 1
 	ledger.requireOutcome(1, ledger.signConsent(1, forged), "only the ledger sets")
 }
+
+func TestEnrollmentThatBringsBackAKeyWidensEachConsent(t *testing.T) {
+	enroll := func(name, keyName string) governance.Action {
+		return governance.Action{Enroll: []governance.Enrollment{
+			{Name: name, Key: deriveKey(keyName).GetPublicKey(), MaxSampleCount: 10},
+		}}
+	}
+	revoke := governance.Action{Revoke: []string{"h1-1"}}
+	for name, test := range map[string]struct {
+		actions       []governance.Action
+		expectedCount uint64
+	}{
+		"new key":      {[]governance.Action{enroll("h1-1", "new"), enroll("h1-0", "h1-0")}, 0},
+		"revoked key":  {[]governance.Action{revoke, enroll("h1-1", "h1-1")}, 1},
+		"replaced key": {[]governance.Action{enroll("h1-1", "new"), enroll("h1-0", "h1-1")}, 1},
+	} {
+		ledger := newLungLedger(t, newExactSettings())
+		for _, action := range test.actions {
+			ledger.requireOutcome(1, action, "")
+			ledger.endForChange()
+		}
+		requireEqual(t, "the count after "+name, ledger.getShownConsent().History.WideningCount, test.expectedCount)
+	}
+}

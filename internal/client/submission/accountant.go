@@ -31,6 +31,8 @@ type accountantState struct {
 	Studies map[string]account `json:"studies"`
 	// Charges exceeds the sum over Studies if the ledger has stated charges that this state had lost.
 	differential.Charges
+	// EarlierPatientRho is the part of PatientRho from protocol 5, for which the ledger has no unit.
+	EarlierPatientRho differential.Decimal `json:"earlier_patient_rho,omitzero"`
 	releases
 }
 
@@ -83,8 +85,10 @@ func NewAccountant(config Accounting) (*Accountant, error) {
 		return nil, errors.New("the record of the spent privacy budget (an agent's privacy-budget.json) is " +
 			"damaged; without it, the workstation counts only what the ledger states")
 	}
-	// The state of an earlier release has no PatientRho.
-	result.state.PatientRho = max(result.state.PatientRho, result.state.sumStudies().PatientRho)
+	if state := &result.state; state.PatientRho == 0 { // That of an earlier release has none.
+		state.PatientRho = state.sumStudies().PatientRho
+		state.EarlierPatientRho = state.PatientRho
+	}
 	if result.unit != "" {
 		if err := result.unit.Validate(); err != nil {
 			return nil, err
@@ -186,6 +190,9 @@ func (accountant *Accountant) checkRoundLocked(opening *Opening) error {
 func (accountant *Accountant) AdoptTotal(opening *Opening, certified differential.Charges) {
 	accountant.mutex.Lock()
 	defer accountant.mutex.Unlock()
+	earlierRho := min(accountant.state.EarlierPatientRho, certified.TotalRho-certified.PatientRho)
+	accountant.state.EarlierPatientRho = earlierRho
+	certified.PatientRho += earlierRho
 	_, known := accountant.getBudgetLocked(opening)
 	accountant.state.Charges = accountant.state.Add(known.Merge(certified).Subtract(known))
 }
