@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"tavora.example/fedledger/internal/durable"
 )
@@ -44,12 +46,37 @@ func (directory Directory) prepareExchange() error {
 	return os.Remove(probePath)
 }
 
+// removeExchangeFiles only logs a run's directory that remains, such as one that a container has filled as root. Each
+// run has a new directory, so that must not stop the agent.
 func (directory Directory) removeExchangeFiles() error {
 	entries, err := os.ReadDir(directory.getExchangePath())
 	for _, entry := range entries {
-		if exchangeNamePattern.MatchString(entry.Name()) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory.getExchangePath(), entry.Name())))
+		if !exchangeNamePattern.MatchString(entry.Name()) {
+			continue
+		}
+		path := filepath.Join(directory.getExchangePath(), entry.Name())
+		removalErr := removeTree(path)
+		if removalErr != nil && entry.IsDir() && strings.HasPrefix(entry.Name(), "run-") {
+			slog.Warn("a trainer's files remain, and may hold patients' data; delete them as their owner",
+				"path", path, "error", removalErr)
+		} else {
+			err = errors.Join(err, removalErr)
 		}
 	}
 	return err
+}
+
+// removeTree is os.RemoveAll, also for the read-only directories that a copy of a data set has.
+func removeTree(path string) error {
+	if err := os.RemoveAll(path); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	// The walk follows no link, and visits a directory before it reads it. The second removal reports any failure.
+	_ = filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(path, 0o700)
+		}
+		return nil
+	})
+	return os.RemoveAll(path)
 }
