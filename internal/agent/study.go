@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/differential"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/wire/canonical"
 	"tavora.example/fedledger/workstation"
 )
@@ -55,6 +56,11 @@ func (agent *agent) prepareTask(ctx context.Context, source *workstation.Task) (
 	}
 	if err != nil {
 		return task{}, describeDownloadFailure(ctx, "study's files", err)
+	}
+	if offered.evaluatedModel != nil {
+		if offered.evaluatedModel, err = model.ExportFile(offered.evaluatedModel); err != nil {
+			return task{}, fmt.Errorf("the evaluated model: %w", err)
+		}
 	}
 	offered.model, err = source.ExpandTies(offered.model)
 	return offered, err
