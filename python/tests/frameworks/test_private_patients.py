@@ -184,6 +184,19 @@ def test_dropout_of_patients_does_not_follow_the_seed_of_the_trainer() -> None:
     assert not torch.equal(*sums)
 
 
+@pytest.mark.usefixtures("example")
+def test_patient_whose_loss_raises_counts_as_zero() -> None:
+    network = torch.nn.Embedding(4, 2)
+    fedledger.save_model(network.state_dict(), "model")
+
+    def send_codes(*codes: int) -> torch.Tensor:
+        return send_steps(network, lambda run, code: run(code).sum(), DataLoader(TensorDataset(torch.tensor(codes)), 5))
+
+    torch.testing.assert_close(send_codes(0, 1, 99, 2, 3, 3, -7), send_codes(0, 1, 2, 3, 3))
+    with pytest.raises(IndexError):
+        send_codes(99, 98)
+
+
 def test_shuffled_batches_give_the_same_sum(example: Any) -> None:
     patients = example.generate_patients(9, seed=0)
     ordered, shuffled = (
