@@ -101,13 +101,14 @@ class Adapter:
 
     def _create_message(self, task: Task, message_type: str) -> Message:
         arrays = ArrayRecord({name: Array(array) for name, array in task.get_arrays().items()})
+        server_round = task.applied_round_count + 1  # The ledger's number counts the rounds of other studies too.
         config: dict[str, Any] = {
+            "seed": task.seed,
             **self._run_config,
-            "server_round": task.round_number,
-            "server-round": task.round_number,
+            "server_round": server_round,
+            "server-round": server_round,
             "applied-rounds": task.applied_round_count,
             "model-digest": task.model_digest,
-            "seed": task.seed,
             "deadline": task.deadline,
             **self._fit_config,
             **flatten_config(task.configuration),
@@ -123,7 +124,7 @@ class Adapter:
             src_node_id=0,
             dst_node_id=0,
             reply_to_message_id="",
-            group_id=str(task.round_number),
+            group_id=str(server_round),
             created_at=time.time(),
             ttl=DEFAULT_TTL,
             message_type=message_type,

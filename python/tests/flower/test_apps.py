@@ -139,6 +139,20 @@ def test_noise_of_the_app_does_not_follow_the_seed() -> None:
     assert (run_round(Adapter(app)) != run_round(Adapter(app))).all()
 
 
+def test_server_round_counts_applied_rounds_and_the_app_keeps_its_seed() -> None:
+    def train(message: Message, context: Context) -> Message:
+        config: Any = message.content["config"]
+        return create_reply(
+            message, [config["server_round"], config["server-round"], int(message.metadata.group_id), config["seed"]]
+        )
+
+    app = ClientApp()
+    app.train()(train)
+    np.testing.assert_array_equal(run_round(Adapter(app)), [1, 1, 1, 42])
+    actual = run_round(Adapter(app, run_config={"seed": 7}), applied_round_count=8)
+    np.testing.assert_array_equal(actual, [9, 9, 9, 7])
+
+
 SEEDED_APP = """import random, numpy
 from flwr.client import ClientApp, NumPyClient
 numpy.random.seed(7)

@@ -102,7 +102,7 @@ def test_flower_client_is_trained_and_keeps_its_metrics(client: FlowerClient, tm
     model: dict[str, Any] = {"z": np.zeros(2, np.float32), "a": np.ones((1, 1)), "counter": np.array(1)}
     fedledger.save_model(model, tmp_path / "model")
     adapter = Adapter(client, fit_config={"step": 2}, run_config={"step": 2})
-    adapter.run_task(create_task(tmp_path / "model", tmp_path / "trained"))
+    adapter.run_task(create_task(tmp_path / "model", tmp_path / "trained", applied_round_count=2))
     trained = safetensors.numpy.load_file(tmp_path / "trained")
     for name, array in model.items():
         np.testing.assert_array_equal(trained[name], array + 6, strict=True)
