@@ -52,10 +52,10 @@ def _list_series(evaluation: Any) -> dict[str, float]:
     return values
 
 
-def _copy_metrics(destination: Destination, flags: Sequence[str], *, is_once: bool) -> None:
+def _copy_metrics(destination: Destination, flags: Sequence[str], min_after_round: int, *, is_once: bool) -> None:
     last_steps = destination.load_last_steps()
     # An interrupted run may have written only some series of its last round, so that round is read again.
-    after_round = max(last_steps.values(), default=1) - 1
+    after_round = max(min_after_round, max(last_steps.values(), default=1) - 1)
     for evaluation in _follow_evaluations(flags, after_round, is_once=is_once):
         step = evaluation["evaluation_round"]
         values = {name: value for name, value in _list_series(evaluation).items() if step > last_steps.get(name, 0)}
@@ -77,19 +77,28 @@ def main() -> None:
     destinations.add_argument("--tensorboard", metavar="DIRECTORY", type=Path, help="TensorBoard's --logdir")
     parser.add_argument("--study", metavar="NAME", help="the study (default: the consortium's own model)")
     parser.add_argument("--once", action="store_true", help="exit after the rounds that have ended")
+    starts = parser.add_mutually_exclusive_group()
+    starts.add_argument("--after-round", type=int, default=0, metavar="N", help="skip the rounds up to this one")
+    starts.add_argument("--last", type=int, default=0, metavar="N", help="start with this many ended rounds; 0 for all")
     options, flags = parser.parse_known_args()
     if options.study is not None:
         flags.append(f"--study={options.study}")
     try:
-        history = _fetch_history([*flags, "--last=1"])
-        run_name = f"{options.study or 'ledger'}-{history['ledger_id'][:12]}"
+        history = _fetch_history([*flags, f"--last={options.last or 1}"])
+        after_round = options.after_round
+        if options.last:
+            rounds = [evaluation["evaluation_round"] for evaluation in history["evaluations"]]
+            after_round = min(rounds, default=history["last_round"] + 1) - 1
+        # The consortium's own model has the run "ledger". No name on the ledger has a space.
+        study = {"default": "ledger", "ledger": "study ledger"}.get(options.study or "default", options.study)
+        run_name = f"{study}-{history['ledger_id'][:12]}"
         destination = (
             TensorBoardRun(options.tensorboard / run_name)
             if options.tensorboard
             else MlflowRun(options.mlflow, run_name)
         )
         with closing(destination), suppress(KeyboardInterrupt):
-            _copy_metrics(destination, flags, is_once=options.once)
+            _copy_metrics(destination, flags, after_round, is_once=options.once)
     except subprocess.CalledProcessError as error:
         sys.exit(error.returncode)
     except ModuleNotFoundError as error:

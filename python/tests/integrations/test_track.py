@@ -15,6 +15,7 @@ from mlflow import MlflowClient
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import fedledger
+from fedledger import track
 from fedledger._track_destinations import MlflowRun, TensorBoardRun
 from founded_consortium import HOSPITALS, found_consortium, start_process
 
@@ -160,3 +161,27 @@ def test_study_of_an_nvflare_script_has_its_own_run():
     runs = {path.name.split("-")[0]: EventAccumulator(str(path)).Reload() for path in Path("events").iterdir()}
     assert [point.value for point in runs["liver"].Scalars("level")] == pytest.approx([0, 2], abs=0.02)
     assert "level" not in runs["ledger"].Tags()["scalars"] and len(runs["ledger"].Scalars("accuracy")) == 1
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected_name", "expected_steps"),
+    [
+        (["--study=default"], "ledger", [1, 2, 3]),
+        (["--study=ledger", "--last=2"], "study ledger", [2, 3]),
+        (["--study=lung", "--after-round=2"], "lung", [3]),
+    ],
+)
+def test_flags_select_the_run_and_its_first_round(flags, expected_name, expected_steps, monkeypatch):
+    def fetch_history(flags):
+        (flag,) = (flag for flag in flags if flag.startswith(("--last", "--after-round")))
+        name, count = flag.split("=")
+        evaluation = {"model_round": 0, "metrics": {}, "coverage": {}, "noise": {}}
+        steps = [1, 2, 3][-int(count) if name == "--last" else int(count) :]
+        evaluations = [evaluation | {"evaluation_round": step} for step in steps]
+        return {"ledger_id": "ab", "last_round": 3, "evaluations": evaluations}
+
+    monkeypatch.setattr(track, "_fetch_history", fetch_history)
+    monkeypatch.setattr(sys, "argv", ["fedledger-track", "--tensorboard=events", "--once", *flags])
+    track.main()
+    assert [path.name for path in Path("events").iterdir()] == [f"{expected_name}-ab"]
+    assert [step for step, _ in read_tensorboard()["model round"]] == expected_steps
