@@ -19,7 +19,7 @@ _PLATFORM_TAGS = {
 }
 
 # The minor version is the protocol's. pip skips a wheel whose version is installed, so a release adds its commit.
-VERSION = "0.5.0" + (f"+g{_RELEASE[0]}" if _RELEASE else "")
+VERSION = "0.6.0" + (f"+g{_RELEASE[0]}" if _RELEASE else "")
 
 
 class BinaryHook(BuildHookInterface):  # type: ignore[misc]

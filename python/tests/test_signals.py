@@ -1,12 +1,21 @@
 import asyncio
 import signal
 import socket
+from collections.abc import Iterator
 from contextlib import closing
 
 import pytest
 import uvloop
 
 from fedledger._signals import watch_stop_signals
+
+
+@pytest.fixture(autouse=True)
+def install_interrupt_handler() -> Iterator[None]:
+    """A shell's background job starts with SIGINT ignored."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
 
 
 @pytest.mark.parametrize("is_handler_older", [True, False])

@@ -11,7 +11,7 @@ from fedledger._task import Task
 
 
 def complete_parameters(task: Task, parameters: object, *, is_difference: bool) -> dict[str, Any]:
-    """Return the trained model. As in NVFlare, a tensor that `parameters` omits keeps its global value."""
+    """Return the trained model. A tensor that `parameters` omits keeps its global value."""
     if not isinstance(parameters, Mapping) or not parameters:
         raise ValueError(f"FLModel.params is {type(parameters).__name__}, expected a non-empty dictionary of tensors")
     # The script may have changed the received tensors in place, so these are new copies.
@@ -21,11 +21,13 @@ def complete_parameters(task: Task, parameters: object, *, is_difference: bool) 
             raise ValueError(
                 f"FLModel.params has {name!r}, expected a tensor of the model, such as {next(iter(model))!r}"
             )
-    if not is_difference:
-        return model | dict(parameters)
-    for name, difference in copy_to_arrays(convert_trained_tensors(parameters, {})).items():
-        model[name] = _add_difference(name, model[name], difference)
-    return model
+    if is_difference:
+        differences = copy_to_arrays(convert_trained_tensors(parameters, {}))
+        parameters = {name: _add_difference(name, model[name], difference) for name, difference in differences.items()}
+    # An omitted tensor follows a sent one to which it is tied.
+    groups = {name: tensor.tied_to or name for name, tensor in task._model.items()}
+    sent_by_group = {groups[name]: value for name, value in parameters.items()}
+    return {name: parameters.get(name, sent_by_group.get(groups[name], array)) for name, array in model.items()}
 
 
 def _add_difference(name: str, array: Array, difference: Array) -> Array:

@@ -1,5 +1,6 @@
 """A training loop in which each failure costs one round."""
 
+import functools
 import logging
 import multiprocessing
 import os
@@ -16,12 +17,13 @@ from types import FrameType
 
 from fedledger._restart import restart_process
 from fedledger._signals import StopSignals, watch_stop_signals
-from fedledger._task import Task
+from fedledger._task import Outcome, Task
 from fedledger._transport import (
     AgentError,
     StudyEndedError,
     fetch_task,
     find_socket_path,
+    has_study_ended,
     is_worker_starting,
     receive_tasks,
     report_failure,
@@ -168,11 +170,14 @@ class _Run:
     is_interruption_pending: bool = False
     previous_handler: Callable[[int, FrameType | None], object] | int = signal.SIG_DFL
     finished: threading.Event = field(default_factory=threading.Event)
+    sending: threading.Event = field(default_factory=threading.Event)
 
     def call_trainer(self, train: Callable[[Task], object]) -> None:
         # Schedulers and frameworks use SIGUSR1 and SIGUSR2. SIGURG is ignored by default, so one that is still in
         # transit after the run or a restart has no effect.
         self.previous_handler = signal.signal(signal.SIGURG, self._handle_signal) or signal.SIG_DFL
+        # The task must not refer to this object, or only the garbage collector would free its model.
+        self.task._send_file = functools.partial(_send_file, self.task._send_file, self.sending)
         try:
             threading.Thread(target=self._watch_round, daemon=True).start()
             train(self.task)
@@ -193,9 +198,13 @@ class _Run:
         wait_for_round_end(self.socket_path, self.task.round_number)
         if self.task._is_sent:
             # Work after send, such as a checkpoint, gets at least the time of a run, even if the next round aborts.
+            while self.sending.is_set() and not self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
+                pass
             if self.is_last or self.finished.wait(available_seconds):
                 return
             wait_for_missed_task(self.socket_path, self.task.round_number)
+            if has_study_ended(self.socket_path):
+                return
         self.is_interruption_pending = True
         started_at = time.monotonic()
         while not self.finished.is_set():
@@ -206,6 +215,16 @@ class _Run:
             if self.restart_timeout is not None and time.monotonic() - started_at >= self.restart_timeout:
                 _LOGGER.error("the training of round %d cannot be interrupted; restarting", self.task.round_number)
                 restart_process()
+
+
+def _send_file(
+    send_file: Callable[[list[memoryview]], Outcome], sending: threading.Event, parts: list[memoryview]
+) -> Outcome:
+    sending.set()
+    try:
+        return send_file(parts)
+    finally:
+        sending.clear()
 
 
 def _is_importing(frame: FrameType | None) -> bool:

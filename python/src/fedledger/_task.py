@@ -69,6 +69,7 @@ class Task:
     _read_evaluated_model: Callable[[], bytes] = field(default=bytes, repr=False)
     _rules: str = field(default="", repr=False)
     _is_sent: bool = field(default=False, repr=False)
+    _is_last: bool = field(default=False, repr=False)
     _views: dict[str, View] = field(default_factory=dict, repr=False)
     _network: "weakref.ref[torch.nn.Module] | None" = field(default=None, repr=False)
     _unused: dict[str, StoredTensor] = field(default_factory=dict, repr=False)

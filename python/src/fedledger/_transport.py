@@ -55,6 +55,7 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
             functools.partial(_write_output, Path(os.environ["FEDLEDGER_OUTPUT"])),
             state_directory=Path(state_directory) if state_directory else None,
             _read_evaluated_model=_read_evaluated_file,
+            _is_last=True,
             **_parse_study_fields(lambda name: os.environ.get("FEDLEDGER_" + name.upper().replace("-", "_"), "")),
         )
         return
@@ -108,6 +109,12 @@ def wait_for_missed_task(socket_path: Path, after_round: int) -> None:
         _send_request(_connect(socket_path), "GET", f"/v1/task/end?after_round={after_round}")
 
 
+def has_study_ended(socket_path: Path) -> bool:
+    with suppress(FileNotFoundError):
+        return socket_path.with_name("study-state").read_bytes() == b"ended\n"
+    return False
+
+
 def _parse_study_fields(get_field: Callable[[str], str]) -> dict[str, Any]:
     return {
         "configuration": json.loads(get_field("Configuration") or "{}"),
@@ -159,9 +166,10 @@ def fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> t
             functools.partial(_send_update, socket_path, round_number),
             state_directory=socket_path.parents[1] / "trainer",
             _read_evaluated_model=functools.partial(_fetch_evaluated_model, socket_path, round_number),
+            _is_last=headers["Fedledger-Is-Last"] == "true",
             **_parse_study_fields(functools.partial(_read_header, headers)),
         )
-        return task, headers["Fedledger-Is-Last"] == "true"
+        return task, task._is_last
 
 
 def _send_update(socket_path: Path, round_number: int, parts: list[memoryview]) -> Outcome:
@@ -196,9 +204,8 @@ def _connect_with_retries(socket_path: Path, timeout: float) -> http.client.HTTP
         try:
             return _connect(socket_path)
         except _DISCONNECTION_ERRORS as error:
-            with suppress(FileNotFoundError):
-                if socket_path.with_name("study-state").read_bytes() == b"ended\n":
-                    raise StudyEndedError from error
+            if has_study_ended(socket_path):
+                raise StudyEndedError from error
             if time.monotonic() >= deadline:
                 raise ConnectionError(
                     f"no agent listened on {socket_path} for {timeout} s; start `fedledger workstation run`"

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from nvflare.client import FLModel, ParamsType, api
+from nvflare.client import FLModel, ParamsType
 from nvflare.client.api_spec import CLIENT_API_KEY
 from nvflare.client.config import ConfigKey
 from nvflare.client.in_process.api import InProcessClientAPI
@@ -109,7 +109,6 @@ def main() -> None:
     options = _parse_options()
 
     def install_api(script: Script) -> None:
-        api.context_dict.clear()  # It holds the object of the previous run.
         DataBus().put_data(CLIENT_API_KEY, _ClientAPI(script, options))
 
     # The script starts before run_trainer, and may change the current directory.

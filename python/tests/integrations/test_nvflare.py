@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 import fedledger
 from fedledger._nvflare_parameters import complete_parameters
@@ -127,6 +128,43 @@ def test_failure_names_its_cause(source, expected):
     result = run_command(source)
     assert result.returncode == 1 and expected in result.stderr.splitlines()[-1]
     assert not Path("trained").exists()
+
+
+@pytest.mark.parametrize(
+    "body", ["flare.send(flare.FLModel(params=flare.receive().params))", "flare.send(flare.receive()); 1 / 0"]
+)
+def test_failure_after_send_does_not_discard_the_update(body):
+    result = run_command(f"for _ in range(10):\n    {body}")
+    assert result.returncode == 0 and Path("trained").exists()
+    assert ("Traceback" in result.stderr) == ("1 / 0" in body)
+
+
+def test_each_run_after_a_failure_has_a_new_process_image():
+    Path("client.py").write_text("""import multiprocessing, pathlib, nvflare.client as flare
+multiprocessing.set_start_method("spawn")
+with pathlib.Path("starts").open("a") as file:
+    file.write("x")
+    start_count = file.tell()
+assert start_count != 2, "the archive is unreachable"
+flare.init()
+model = flare.receive()
+assert start_count != 3, "the scan is unreadable"
+flare.send(model)
+""")
+    _, _, records = train_on_sockets([["client.py"], *[[NUMPY_SCRIPT]] * 7], MODEL, 5, "submit_timeout=20s")
+    assert [record["outcome"] == "finalized" for record in records[0]] == [True, False, False, True, True]
+    assert "unreachable" in records[0][1]["reason"] and "unreadable" in records[0][2]["reason"]
+
+
+@pytest.mark.parametrize("is_difference", [False, True])
+@pytest.mark.parametrize("name", ["embedding", "head"])
+def test_omitted_tensor_follows_the_sent_one_of_its_tie(name, is_difference):
+    safetensors.numpy.save_file(
+        {"embedding": np.zeros(2), "head": np.zeros(2)}, "model", {"fedledger.tied": '{"head": "embedding"}'}
+    )
+    task = create_task(Path("model"), Path("trained"))
+    tensors = complete_parameters(task, {name: np.ones(2)}, is_difference=is_difference)
+    assert [tensor.tolist() for tensor in tensors.values()] == [[1, 1]] * 2
 
 
 def test_demo_needs_a_sample_count():

@@ -1,5 +1,6 @@
 """Adds the site's number to each weight. The arguments select the form of the script, and its faults."""
 
+import multiprocessing
 import os
 import sys
 import time
@@ -34,6 +35,7 @@ def train_round():
 
 
 if "once" in sys.argv:
+    multiprocessing.set_start_method("spawn")  # A second run in the same process would fail.
     with flare.init():
         train_round()
     sys.exit(0)
