@@ -221,6 +221,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [`run_trainer` interrupted the work after a study's last update](bug-work-after-send-was-interrupted.md) | |
+| [`fedledger-track` mixed two studies, and refused two flags](bug-tracker-mixed-runs.md) | |
+| [A trainer's read-only directory kept its scans, and the agent could not start](bug-read-only-directory-prevented-the-start.md) | |
+| [NVFlare scripts lost rounds, and ended runs kept their memory](bug-nvflare-scripts-lost-rounds.md) | |
+| [Flower's `server_round` was the ledger's round number](bug-flower-server-round-of-the-ledger.md) | |
+| [A trainer's exception revealed a patient (partly fixed)](bug-exception-revealed-a-patient.md) | |
+| [The model that a query evaluates lacked its tied tensors](bug-evaluated-model-lacked-its-ties.md) | |
 | [After a second replacement of its key, a hospital's workstations refused each round](bug-second-key-replacement-stops-workstations.md) | |
 | [A quorum's return to backups forgot its releases](bug-restore-forgets-a-release.md) | |
 | [A query ran without a hospital that had joined, or waited for ever](bug-query-omits-or-awaits-a-hospital.md) | |
