@@ -67,14 +67,19 @@ func TestLiarCannotRevertAStatedTime(t *testing.T) {
 
 // A report that waits in a queue, or for a paused process, would otherwise make the due time late by that wait.
 func TestDelayedReportsMakeNoStatedTimeLate(t *testing.T) {
-	for _, delay := range []time.Duration{3 * time.Second, 20 * time.Second} {
+	for _, delay := range []time.Duration{2 * time.Second, 20 * time.Second} {
 		fixture := newTaskFixture(t)
 		fixture.issueTask(0)
 		fixture.RunFor(time.Second)
-		releaseAt := fixture.Elapsed + delay
+		askedAt := fixture.Elapsed
 		fixture.Intercept = func(envelope *nodetest.Envelope) {
-			if envelope.To == memberIndex && envelope.Message.Kind == wire.KindTaskTimeReport {
-				envelope.Delay = max(envelope.Delay, releaseAt-fixture.Elapsed)
+			// The reports of the first polls arrive after delay, and before any newer one.
+			switch elapsed := fixture.Elapsed - askedAt; {
+			case envelope.To != memberIndex || envelope.Message.Kind != wire.KindTaskTimeReport:
+			case elapsed < time.Second/4:
+				envelope.Delay = delay
+			case elapsed < delay+time.Second/2:
+				envelope.IsDropped = true
 			}
 		}
 		fixture.requireStatedTime(trainingTime, memberIndex)
