@@ -16,6 +16,14 @@ type Committee struct {
 	Ledger wire.Digest
 	Epoch  uint64
 	Keys   []PublicKey
+	// KeysDigest is zero until BindKeys. Only the ledger's votes and timeouts depend on it.
+	KeysDigest wire.Digest `cbor:",omitzero"`
+}
+
+// BindKeys makes votes and timeouts sign Keys. After a quorum's return to backups, two histories can have different
+// validators in epochs of one number, and the certificates of one must not verify in the other.
+func (committee *Committee) BindKeys() {
+	committee.KeysDigest = wire.HashBytes(wire.Encode(committee.Keys))
 }
 
 // GetFaultLimit returns f, the number of Byzantine validators that validatorCount validators tolerate.

@@ -186,6 +186,7 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 	transition := state.applyGovernance(next)
 	state.carryStudies(next, transition)
 	next.selectOpenStudy(state.Study.GetID())
+	next.BindsCommitteeKeys = state.Snapshot.BindsCommitteeKeys || transition.StartsEpoch && !next.IsBeforeProtocol6()
 	if transition.StartsEpoch {
 		state.startEpoch(next, transition.Departed)
 	}

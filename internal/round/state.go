@@ -166,6 +166,9 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.MaxArtifactBytes = max(state.MaxArtifactBytes, state.getAggregateBytes())
+	if snapshot.BindsCommitteeKeys {
+		state.Committee.BindKeys()
+	}
 	if snapshot.IsBeforeProtocol6() {
 		// Its updates had neither tallies nor requested digits.
 		state.Layout = dispersal.NewLayout(members.Settings.GetVectorLength(&members.Manifest), state.Layout.ShardCount)

@@ -43,8 +43,8 @@ func Dispatch[T, Sender any](message wire.Message, epoch uint64, from Sender, ha
 	return handle(from, &envelope.Value)
 }
 
-// computeCommitteeID tells apart the epochs of one number in two certified histories. Signatures cover only the number,
-// so a certificate of one history verifies in the other if the validators of both have signed it.
+// computeCommitteeID tells apart the epochs of one number in two certified histories. A peer of the other
+// history is then ignored and not banned, also in an epoch without identity.Committee.KeysDigest.
 func computeCommitteeID(committee *identity.Committee) uint64 {
 	digest := wire.HashBytes(wire.Encode(committee.Keys))
 	return binary.BigEndian.Uint64(digest[:])

@@ -34,7 +34,7 @@ type Header struct {
 // NewRootHeader returns the implicitly certified parent of the first block of an epoch that starts after height.
 func NewRootHeader(height uint64) Header { return Header{Height: height, PayloadHeight: height} }
 
-// ComputeDigest returns the digest that identifies the block and that votes sign.
+// ComputeDigest returns the digest that identifies the block.
 func (header Header) ComputeDigest(committee *identity.Committee) wire.Digest {
 	return committee.GetDomain(0).Hash("block", header)
 }

@@ -22,16 +22,28 @@ type Vote struct {
 	Signature identity.Signature
 }
 
+// ComputeVoteDigest returns what a vote for header signs.
+func ComputeVoteDigest(committee *identity.Committee, header Header) wire.Digest {
+	return bindToKeys(committee, header.ComputeDigest(committee))
+}
+
+func bindToKeys(committee *identity.Committee, statement wire.Digest) wire.Digest {
+	if committee.KeysDigest == (wire.Digest{}) {
+		return statement
+	}
+	return committee.GetDomain(0).Hash("committee-statement", committee.KeysDigest, statement)
+}
+
 // NewVote signs header with key, a member of committee, and checks no rule. A validator calls Rules.SignVote.
 func NewVote(committee *identity.Committee, key *identity.PrivateKey, header Header) Vote {
 	signer := identity.ValidatorIndex(committee.FindIndex(key.GetPublicKey()))
-	return Vote{Header: header, Signer: signer, Signature: key.Sign(header.ComputeDigest(committee))}
+	return Vote{Header: header, Signer: signer, Signature: key.Sign(ComputeVoteDigest(committee, header))}
 }
 
 // Verify requires a valid signature by a member of committee.
 func (vote *Vote) Verify(committee *identity.Committee) error {
 	if int(vote.Signer) >= len(committee.Keys) ||
-		!committee.Keys[vote.Signer].Verify(vote.Header.ComputeDigest(committee), vote.Signature) {
+		!committee.Keys[vote.Signer].Verify(ComputeVoteDigest(committee, vote.Header), vote.Signature) {
 		return fmt.Errorf("%w: signer=%d, view=%d: unknown signer or wrong signature",
 			ErrInvalidVote, vote.Signer, vote.Header.View)
 	}
@@ -47,13 +59,13 @@ type QuorumCertificate struct {
 
 // Verify requires valid votes by a quorum of committee.
 func (certificate *QuorumCertificate) Verify(committee *identity.Committee) error {
-	digest := certificate.Header.ComputeDigest(committee)
+	digest := ComputeVoteDigest(committee, certificate.Header)
 	return committee.VerifyQuorum(certificate.Attestations, func(int) wire.Digest { return digest })
 }
 
 // ComputeTimeoutDigest returns what a validator signs to leave view while its highest quorum certificate has lockView.
 func ComputeTimeoutDigest(committee *identity.Committee, view, lockView uint64) wire.Digest {
-	return committee.GetDomain(0).Hash("timeout", view, lockView)
+	return bindToKeys(committee, committee.GetDomain(0).Hash("timeout", view, lockView))
 }
 
 // TimeoutCertificate holds the timeouts of a quorum for one view.

@@ -97,7 +97,8 @@ func TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger(t *testing.T) {
 		}
 	})
 	t.Run("faulty sender", func(t *testing.T) {
-		knownissue.ExpectFailure(t, "signatures do not cover the committee's digest",
-			func() error { return checkProgressAfterAbandonedCertificates(t, true) })
+		if err := checkProgressAfterAbandonedCertificates(t, true); err != nil {
+			t.Error(err)
+		}
 	})
 }

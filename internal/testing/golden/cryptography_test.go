@@ -49,6 +49,9 @@ func addDigests(vectors golden.Vectors) {
 	vectors["hash/manifest"] = golden.NewSample[protocol.BatchManifest]().ComputeDigest(domain)
 	vectors["hash/payload"] = golden.NewSample[protocol.Payload]().ComputeDigest(domain.Ledger)
 	vectors["hash/timeout"] = safety.ComputeTimeoutDigest(committee, 7, 8)
+	boundCommittee := *committee
+	boundCommittee.BindKeys()
+	vectors["hash/committee-statement"] = safety.ComputeTimeoutDigest(&boundCommittee, 7, 8)
 	hasher := protocol.NewUpdateHasher(domain)
 	requireValue(hasher.Write([]byte{7}))
 	vectors["hash/update"] = hasher.GetDigest()

@@ -140,7 +140,7 @@ func (validator *validator) signAgain(pointer any, falsified byzantine.Field) {
 		}
 	case *safety.Vote:
 		if validator.isAuthor(signed.Signer) {
-			signed.Signature = key.Sign(signed.Header.ComputeDigest(committee))
+			signed.Signature = key.Sign(safety.ComputeVoteDigest(committee, signed.Header))
 		}
 	case *consensus.Proposal:
 		block := &signed.Block
@@ -148,7 +148,7 @@ func (validator *validator) signAgain(pointer any, falsified byzantine.Field) {
 			parent := signed.Justification.Highest.Header
 			*block = *safety.NewBlock(committee, parent, block.Header.View, block.References)
 		}
-		signed.Signature = key.Sign(block.Header.ComputeDigest(committee))
+		signed.Signature = key.Sign(safety.ComputeVoteDigest(committee, block.Header))
 	case *consensus.Timeout:
 		lockView := signed.Certificates.Highest.Header.View
 		signed.Signature = key.Sign(safety.ComputeTimeoutDigest(committee, signed.Certificates.GetView(), lockView))
