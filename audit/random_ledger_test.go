@@ -188,8 +188,10 @@ func (ledger *randomLedger) executeBlock(payloads ...*protocol.Payload) {
 	if next == nil {
 		return
 	}
-	if state := cmp.Or(ledger.earlier, ledger.State); !bytes.Equal(wire.Encode(state.Snapshot), state.SnapshotBytes) {
-		ledger.t.Fatalf("round %d has modified its own snapshot", ledger.Domain.Round)
+	state := cmp.Or(ledger.earlier, ledger.State)
+	opened, err := round.DecodeSnapshotParts(state.EncodedSnapshot.Parts)
+	if err != nil || !bytes.Equal(wire.Encode(state.Snapshot), wire.Encode(opened)) {
+		ledger.t.Fatalf("round %d has modified its own snapshot (error: %v)", ledger.Domain.Round, err)
 	}
 	for hospital, count := range ledger.roundSamples {
 		ledger.samples[hospital] += count

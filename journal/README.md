@@ -249,6 +249,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The agent ran other code than `tar` showed in the approved archive](bug-archive-differed-from-its-review.md) | |
 | [Some figures were neither exact nor had an interval](bug-figures-without-their-interval.md) | |
 | [A suppressed cell of an exact query can be recovered (open)](bug-suppressed-cells-can-be-recovered.md) | |
+| [A large state stalled the event loop, and could grow until no validator decoded it](bug-large-state-stalls-the-event-loop.md) | |
+| [Certificates of an abandoned epoch stalled the ledger](bug-abandoned-certificates-stall-the-ledger.md) | |
 | [An upgrade during the uploads made an honest log `tampered`](bug-upgrade-during-uploads-gave-tampered.md) | |
 | [The NVFlare and Flower adapters discarded a script's seed](bug-adapters-discarded-the-seed.md) | |
 | [Bins and bounds ignored the rounding to `decimals`](bug-bins-ignored-the-rounding.md) | |

@@ -1,6 +1,6 @@
 # Two histories with different epochs of one number stalled the ledger
 
-Partly open. Found by a model's trial of the operator's tools.
+Partly open. The stall by a faulty validator is fixed in [bug-abandoned-certificates-stall-the-ledger.md](bug-abandoned-certificates-stall-the-ledger.md). Found by a model's trial of the operator's tools.
 
 ## Symptom
 

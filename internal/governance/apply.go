@@ -26,7 +26,8 @@ func (executor *Executor) applyChange(
 ) (*membership.Membership, error) {
 	var err error
 	if !executor.isBeforeProtocol6 {
-		err = cmp.Or(change.checkPreconditions(members), change.CheckRollbackSettings(false))
+		err = cmp.Or(change.checkPreconditions(members), change.CheckRollbackSettings(false),
+			executor.checkRetainedModels(change))
 	}
 	switch {
 	case err != nil:

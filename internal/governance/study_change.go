@@ -32,6 +32,8 @@ type StudyContext struct {
 	IdleRoundCount uint64
 	// ListModels returns the retained models of a study, which a change may pin, restore or evaluate.
 	ListModels func(membership.StudyID) []ModelReference
+	// RetainedModelCount counts those of all studies at the start of the round.
+	RetainedModelCount int
 }
 
 // SetStudyContext precedes the round's first action.

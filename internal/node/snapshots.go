@@ -2,16 +2,24 @@ package node
 
 import (
 	"fmt"
+	"math"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/store"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // retainedBlockRounds is how many ended rounds keep their blocks. A validator further behind takes a snapshot.
 const retainedBlockRounds = 2
 
-var snapshotKey = store.NewKey("node/v1/snapshot")
+// snapshotKey holds the first part of the snapshot, and snapshotTable each further one by its index.
+const snapshotTable = "node/v1/snapshot"
+
+var (
+	snapshotKey    = store.NewKey(snapshotTable)
+	snapshotEndKey = store.NewKey(snapshotTable, math.MaxUint64)
+)
 
 // snapshotStore keeps the snapshot from which the validator restarts, and prunes the blocks before it.
 type snapshotStore struct {
@@ -53,12 +61,13 @@ func (snapshots *snapshotStore) storeSnapshot() {
 	if snapshots.stored == snapshots.state.Context || waitsForCheckpoint {
 		return
 	}
+	batch := buildSnapshotBatch(snapshots.stored, snapshots.state.EncodedSnapshot)
 	snapshots.stored = snapshots.state.Context
 	write := snapshots.Store.Write
 	if snapshot.IsHalted {
 		write = snapshots.Store.WriteSynced
 	}
-	write(new(store.Batch).Set(snapshotKey, snapshots.state.SnapshotBytes))
+	write(batch)
 	snapshots.storedHeights = append(snapshots.storedHeights, snapshot.Height)
 	if len(snapshots.storedHeights) > retainedBlockRounds {
 		snapshots.ledger.Prune(snapshots.storedHeights[0])
@@ -66,14 +75,37 @@ func (snapshots *snapshotStore) storeSnapshot() {
 	}
 }
 
+// buildSnapshotBatch writes the parts of encoded that differ from those of stored, which is nil if they are unknown.
+// The parts of one history never become fewer.
+func buildSnapshotBatch(stored *round.Context, encoded *round.EncodedSnapshot) *store.Batch {
+	batch := new(store.Batch).Set(snapshotKey, encoded.Parts[0])
+	var storedDigests []wire.Digest
+	if stored == nil {
+		batch.DeleteRange(store.NewKey(snapshotTable, uint64(len(encoded.Parts))), snapshotEndKey)
+	} else {
+		storedDigests = stored.EncodedSnapshot.Digests
+	}
+	for index := 1; index < len(encoded.Parts); index++ {
+		if index >= len(storedDigests) || storedDigests[index] != encoded.Digests[index] {
+			batch.Set(store.NewKey(snapshotTable, uint64(index)), encoded.Parts[index])
+		}
+	}
+	return batch
+}
+
 // invalidateSnapshot has the stored snapshot replaced at once, because no stored blocks lead from it to the next.
 func (snapshots *snapshotStore) invalidateSnapshot() { snapshots.stored = nil }
 
 // ReadSnapshot returns the snapshot from which a node would start on records, or nil if there is none.
 func ReadSnapshot(records store.Store) (*round.Snapshot, error) {
-	data, isFound := records.Get(snapshotKey)
-	if !isFound {
+	// One scan sees the parts of one snapshot, also while the validator runs.
+	var parts [][]byte
+	records.Scan(snapshotKey, snapshotEndKey, func(_, part []byte) bool {
+		parts = append(parts, part)
+		return true
+	})
+	if len(parts) == 0 {
 		return nil, nil
 	}
-	return round.DecodeSnapshot(data)
+	return round.DecodeSnapshotParts(parts)
 }

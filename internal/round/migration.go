@@ -29,8 +29,8 @@ func (state *State) IsMigrating() bool { return state.migrated != nil }
 
 // openLegacyRound gives state the encodings whose digests are in the log, and returns the round_open entry.
 func (state *State) openLegacyRound() (entry []byte) {
-	state.SnapshotBytes = state.Snapshot.legacyBytes
-	opened := migration.OpenRound(state.SnapshotBytes)
+	state.EncodedSnapshot = NewEncodedSnapshot(state.Snapshot.legacyBytes)
+	opened := migration.OpenRound(state.EncodedSnapshot.Join())
 	state.migrated = migratedRound{opened}
 	state.OpeningBytes = opened.OpeningBytes
 	state.Frontier.Append(opened.OpeningEntry)

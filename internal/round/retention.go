@@ -101,6 +101,14 @@ func (snapshot *Snapshot) listPins(view StudyView) []wire.Digest {
 		snapshot.Membership.ListEvaluatedModels(view.Membership.GetID()))
 }
 
+func (snapshot *Snapshot) countRetainedModels() int {
+	count := len(snapshot.Models)
+	for _, study := range snapshot.StudyStates {
+		count += len(study.Get().Models)
+	}
+	return count
+}
+
 // getMaxRetainedBytes bounds the size of each result of ListArtifacts.
 func (snapshot *Snapshot) getMaxRetainedBytes() (sizeBytes int) {
 	for _, view := range snapshot.ListStudies() {

@@ -248,7 +248,7 @@ func FuzzExecutePayload(f *testing.F) {
 }
 
 func FuzzDecodeSnapshot(f *testing.F) {
-	f.Add(newFixture(4).SnapshotBytes)
+	f.Add(newFixture(4).EncodedSnapshot.Join())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if snapshot, err := round.DecodeSnapshot(data); err == nil && snapshot.Version > round.SnapshotVersion {
 			t.Fatalf("version %d is accepted", snapshot.Version)

@@ -340,7 +340,7 @@ func BenchmarkRoundAmongStudies(b *testing.B) {
 				boundaryTime += time.Since(start)
 			}
 			b.ReportMetric(boundaryTime.Seconds()*1000/float64(b.N), "boundary-ms/op")
-			b.ReportMetric(float64(len(ledger.SnapshotBytes)), "snapshot-bytes")
+			b.ReportMetric(float64(ledger.EncodedSnapshot.GetSizeBytes()), "snapshot-bytes")
 		})
 	}
 }

@@ -21,10 +21,10 @@ import (
 
 // Context is the immutable part of a round. Workers may read it outside the event loop.
 type Context struct {
-	Snapshot      *Snapshot
-	SnapshotBytes []byte
-	Domain        wire.Domain
-	Committee     *identity.Committee
+	Snapshot        *Snapshot
+	EncodedSnapshot *EncodedSnapshot
+	Domain          wire.Domain
+	Committee       *identity.Committee
 	// Membership embeds Study, which the round trains. That of Snapshot embeds study 0.
 	Membership   *membership.Membership
 	Study        *membership.Study
@@ -136,7 +136,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	state = &State{
 		Context: &Context{
 			Snapshot:         snapshot,
-			SnapshotBytes:    wire.Encode(snapshot),
+			EncodedSnapshot:  encodeSnapshot(snapshot),
 			Domain:           snapshot.Domain,
 			Committee:        opening.GetCommittee(),
 			Membership:       members,
@@ -176,6 +176,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 	}
 	state.Governance.SetStudyContext(governance.StudyContext{
 		Ledger: snapshot.Domain.Ledger, OpenStudy: snapshot.OpenStudy, IdleRoundCount: view.Schedule.IdleRoundCount,
+		RetainedModelCount: snapshot.countRetainedModels(),
 		ListModels: func(id membership.StudyID) []governance.ModelReference {
 			return listModelReferences(snapshot.ListStudyModels(id))
 		},
@@ -195,15 +196,15 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Header:         state.newHeader(auditlog.TypeRoundOpen),
 		Epoch:          snapshot.Domain.Epoch,
 		OpeningDigest:  wire.HashBytes(state.OpeningBytes),
-		SnapshotDigest: wire.HashBytes(state.SnapshotBytes),
+		SnapshotDigest: state.EncodedSnapshot.ComputeDigest(),
 		ModelDigest:    view.Model,
 		MaskLayerCount: state.Scheme.MaskLayerCount,
 		RoundStudy:     state.getRoundStudy(),
 		Task:           opening.Task,
 		TermsDigest:    members.TermsDigest,
 	}
-	if len(state.SnapshotBytes) > snapshot.getMaxUnloggedBytes() {
-		body.SnapshotSizeBytes = len(state.SnapshotBytes)
+	if sizeBytes := state.EncodedSnapshot.GetSizeBytes(); sizeBytes > snapshot.getMaxUnloggedBytes() {
+		body.SnapshotSizeBytes = sizeBytes
 	}
 	state.PublicOpeningBytes = state.OpeningBytes
 	if snapshot.OpenStudy != 0 {

@@ -145,8 +145,11 @@ func (ledger *studyLedger) execute(payloads ...*protocol.Payload) {
 	if next == nil {
 		return
 	}
-	if !ledger.skipsChecks && !bytes.Equal(wire.Encode(ledger.checkSnapshot(ledger.Snapshot)), ledger.SnapshotBytes) {
-		ledger.t.Fatalf("round %d has modified its own snapshot", ledger.Domain.Round)
+	if !ledger.skipsChecks {
+		opened, err := round.DecodeSnapshotParts(ledger.EncodedSnapshot.Parts)
+		if err != nil || !bytes.Equal(wire.Encode(ledger.checkSnapshot(ledger.Snapshot)), wire.Encode(opened)) {
+			ledger.t.Fatalf("round %d has modified its own snapshot (error: %v)", ledger.Domain.Round, err)
+		}
 	}
 	ledger.result = ledger.Result
 	ledger.openRound(next)

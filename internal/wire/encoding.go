@@ -64,6 +64,9 @@ func Encode(value any) []byte {
 	return requireValue(encodingMode.Marshal(value))
 }
 
+// IsArray reports whether data starts with the head of an array.
+func IsArray(data []byte) bool { return len(data) > 0 && data[0]>>5 == arrayType }
+
 // Decode parses data, which must hold exactly one T and no unknown field. It accepts encodings that Encode does not
 // produce, such as null or a missing field for a zero value, so pointers inside the result may be nil. Compare either
 // raw bytes or decoded values, never one with the other.

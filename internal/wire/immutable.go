@@ -11,6 +11,8 @@ type Immutable[T any] struct {
 	value    T
 	once     sync.Once
 	encoding []byte
+	hashOnce sync.Once
+	digest   Digest
 }
 
 // NewImmutable takes ownership of value.
@@ -23,6 +25,13 @@ func (immutable *Immutable[T]) Get() *T { return &immutable.value }
 func (immutable *Immutable[T]) MarshalBinary() ([]byte, error) {
 	immutable.once.Do(func() { immutable.encoding = Encode(&immutable.value) })
 	return immutable.encoding, nil
+}
+
+// GetEncoding returns the value's encoding and its digest, which is computed at most once too.
+func (immutable *Immutable[T]) GetEncoding() (encoding []byte, digest Digest) {
+	encoding, _ = immutable.MarshalBinary() // It cannot fail.
+	immutable.hashOnce.Do(func() { immutable.digest = HashBytes(encoding) })
+	return encoding, immutable.digest
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler for a zero Immutable.

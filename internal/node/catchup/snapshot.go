@@ -37,7 +37,7 @@ type SnapshotHeader struct {
 func (service *Service) GetMaxSnapshotBytes() int {
 	sizeBytes := max(round.MaxUnloggedSnapshotBytes, service.getRaisedLimit())
 	if stored := service.GetStored(); stored != nil {
-		return max(sizeBytes, len(stored.SnapshotBytes))
+		return max(sizeBytes, stored.EncodedSnapshot.GetSizeBytes())
 	}
 	return sizeBytes
 }
@@ -65,7 +65,7 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 		MaxSizeBytes: service.getRaisedLimit(),
 	}
 	message := wire.NewMessage(wire.KindSnapshotRequest, request)
-	sizeBytes := max(len(state.SnapshotBytes), service.certifiedSnapshotBytes)
+	sizeBytes := max(state.EncodedSnapshot.GetSizeBytes(), service.certifiedSnapshotBytes)
 	return []transfer.Item{service.newItem(&service.snapshots, wire.KindSnapshot, message, sizeBytes, isCandidate)}
 }
 
@@ -95,10 +95,10 @@ func (service *Service) serveSnapshot(from identity.PublicKey, message wire.Mess
 		history := local.answerRequest(request.History)
 		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
 		answer := wire.NewMessage(wire.KindSnapshot, header)
-		if len(context.SnapshotBytes) > max(round.MaxUnloggedSnapshotBytes, request.MaxSizeBytes) {
+		if context.EncodedSnapshot.GetSizeBytes() > max(round.MaxUnloggedSnapshotBytes, request.MaxSizeBytes) {
 			return &answer
 		}
-		return new(answer.WithBody(context.SnapshotBytes))
+		return new(answer.WithBody(context.EncodedSnapshot.Join()))
 	})
 }
 
@@ -147,9 +147,13 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 }
 
 func verifySnapshot(verifier *auditlog.Verifier, opening *auditlog.RoundOpen, body []byte) (*round.Snapshot, error) {
-	if digest := wire.HashBytes(body); digest != opening.SnapshotDigest || opening.Epoch != verifier.GetEpoch() {
+	encoded, err := round.SplitSnapshot(body)
+	if err != nil {
+		return nil, err
+	}
+	if digest := encoded.ComputeDigest(); digest != opening.SnapshotDigest || opening.Epoch != verifier.GetEpoch() {
 		return nil, fmt.Errorf("snapshot has digest %v in epoch %d, expected %v in epoch %d",
 			digest, opening.Epoch, opening.SnapshotDigest, verifier.GetEpoch())
 	}
-	return round.DecodeSnapshot(body)
+	return round.DecodeSnapshotParts(encoded.Parts)
 }

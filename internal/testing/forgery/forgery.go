@@ -107,7 +107,7 @@ func (log *Log) AnswerRequest(message wire.Message) (wire.Message, bool) {
 		state := log.openRound(request.Round + 1)
 		history := log.makeHistory(request.History)
 		header := catchup.SnapshotHeader{Opening: *log.proveLastEntry(), Epochs: history.Epochs, Prefix: history.Prefix}
-		return wire.NewMessage(wire.KindSnapshot, header).WithBody(state.SnapshotBytes), true
+		return wire.NewMessage(wire.KindSnapshot, header).WithBody(state.EncodedSnapshot.Join()), true
 	case wire.KindHistoryRequest:
 		request, _ := wire.Decode[catchup.HistoryRequest](message.Header)
 		return wire.NewMessage(wire.KindHistory, log.makeHistory(*request)), true

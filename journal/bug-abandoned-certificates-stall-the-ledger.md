@@ -1,0 +1,23 @@
+# Certificates of an abandoned epoch stalled the ledger
+
+**Found by** a model's trial of the operator's tools, and left open in [bug-two-epochs-of-one-number.md](bug-two-epochs-of-one-number.md).
+After a quorum's return to backups, a faulty validator could send the certificates of the other history's epoch of the same number. The others
+adopted them, and waited for blocks that nobody had.
+
+## Cause
+
+Votes and timeouts signed the ledger and the epoch's number, but not its validators.
+
+## Fix
+
+They now sign the digest of the validators' keys too. The block's identifier is unchanged, so stored blocks of ended epochs are served without their committee.
+
+An upgrade continues an epoch with its stored certificates, so that epoch keeps its signatures. `Snapshot.BindsCommitteeKeys` is set by the first change of validators in protocol 6.
+That suffices: the agreed history's epoch starts after the return to backups, so it is bound, and no certificate of another committee verifies in it.
+Epoch 1 has one committee in every history. Only two histories that have both diverged before the upgrade keep the fault, until their next change of validators.
+
+**Cost.** One more hash of about 100 bytes for each vote or certificate.
+
+## Test
+
+`catchup.TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger` expected the failure for a faulty sender, and now requires progress.
