@@ -249,6 +249,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The agent ran other code than `tar` showed in the approved archive](bug-archive-differed-from-its-review.md) | |
 | [Some figures were neither exact nor had an interval](bug-figures-without-their-interval.md) | |
 | [A suppressed cell of an exact query can be recovered (open)](bug-suppressed-cells-can-be-recovered.md) | |
+| [The upgrade applied a proposal that had expired during the halt](bug-upgrade-applied-an-expired-proposal.md) | |
 | [A large state stalled the event loop, and could grow until no validator decoded it](bug-large-state-stalls-the-event-loop.md) | |
 | [Certificates of an abandoned epoch stalled the ledger](bug-abandoned-certificates-stall-the-ledger.md) | |
 | [An upgrade during the uploads made an honest log `tampered`](bug-upgrade-during-uploads-gave-tampered.md) | |

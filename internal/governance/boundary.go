@@ -18,7 +18,8 @@ type Transition struct {
 	// StartsEpoch reports that the validators' keys have changed, and Departed lists the validators that have left.
 	StartsEpoch bool
 	Departed    []auditlog.EpochValidator
-	// HasDeferredDeparture reports that an approved proposal stays open because of Boundary.DefersDepartures.
+	// HasDeferredDeparture reports that an approved proposal stays open because of Boundary.DefersDepartures or
+	// Boundary.IsTimeStale.
 	HasDeferredDeparture bool
 	// IsHalted reports that a HaltLedger is applied, so the next round is halted.
 	IsHalted bool
@@ -41,10 +42,15 @@ type Boundary struct {
 	AllowsSeveralReplacements bool
 	// DefersDepartures keeps open a proposal for a halt or by which a validator's key would leave, with all later ones.
 	DefersDepartures bool
+	// IsTimeStale keeps every approved proposal open, because it may have expired since UnixMillis.
+	IsTimeStale bool
 }
 
 // DeferDepartures sets Boundary.DefersDepartures. It precedes FinishRound.
 func (executor *Executor) DeferDepartures() { executor.defersDepartures = true }
+
+// RecordStaleTime sets Boundary.IsTimeStale. It precedes FinishRound.
+func (executor *Executor) RecordStaleTime() { executor.isTimeStale = true }
 
 // FinishRound ends the round. Its arguments are those of Boundary.
 func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition {
@@ -52,6 +58,7 @@ func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition
 		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
 		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: executor.applyApprovedChange,
 		AllowsSeveralReplacements: executor.isProtocol3, DefersDepartures: executor.defersDepartures,
+		IsTimeStale: executor.isTimeStale,
 	}
 	transition := boundary.ComputeTransition()
 	executor.applyLeadChanges(transition)
@@ -99,6 +106,10 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		case proposal.Outcome != "":
 		case boundary.UnixMillis >= proposal.ExpiresUnixMillis:
 			proposal.Outcome = auditlog.OutcomeExpired
+		case proposal.IsApproved(boundary.Current) && boundary.IsTimeStale:
+			transition.HasDeferredDeparture = true
+			undecided = append(undecided, proposal)
+			continue
 		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch && !isDeferring:
 			isDeferring = transition.Replacements[proposal.Change.Study] != nil && proposal.Change.ReplacesModel() &&
 				!boundary.AllowsSeveralReplacements || transition.IsHalted && proposal.Change.Kind != HaltLedger

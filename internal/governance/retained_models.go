@@ -6,7 +6,7 @@ import (
 )
 
 // MaxRetainedModels bounds the retained models of all studies that votes can accumulate. Those of recent rounds, hours
-// and days are at most 100,352 more, so one study stays below the decoder's 262,144 elements, and a snapshot below 2 GB.
+// and days are at most 100,352 more, so a study stays below the decoder's 262,144 elements, and a snapshot below 2 GB.
 const MaxRetainedModels = 150_000
 
 // checkRetainedModels refuses a change that adds a permanently retained model at the limit.

@@ -108,3 +108,29 @@ func TestUpgradeDuringTheUploadsIsNoReleaseAfterOneFailureNotice(t *testing.T) {
 			entries, next.ReleaseCount)
 	}
 }
+
+// The upgrade has no agreed time of its own, and may follow a halt or an outage of weeks.
+func TestUpgradeLeavesApprovedProposalsToTheNextAgreedTime(t *testing.T) {
+	for expiresAt, expected := range map[int64]string{1000: auditlog.OutcomeExpired, 9000: auditlog.OutcomeApplied} {
+		ledger := newStudyLedger(t, 4, 0, 1)
+		snapshot := *ledger.Snapshot
+		snapshot.Version = 5
+		change := governance.Change{Kind: governance.SuspendHospital, Name: "h3"}
+		id := ledger.requireOutcome(0, governance.Action{
+			Propose: &governance.Motion{Change: change, ExpiresUnixMillis: expiresAt},
+		}, "").Proposal
+		ledger.approveProposal(id)
+		snapshot.Governance = ledger.Governance.GetState()
+		earlier, _ := round.Open(&snapshot)
+		upgrade := newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{})
+		_, next := earlier.ExecuteBlock(&protocol.FinalizedBlock{Height: 1, Payloads: []*protocol.Payload{upgrade}})
+		requireEqual(t, "the open proposals after the upgrade", len(next.Governance.Open), 1)
+		requireEqual(t, "whether the next round gets no roster", next.HasDeferredDeparture, true)
+
+		ledger.openRound(next)
+		ledger.unixMillis = 5000
+		ledger.sendNotices(protocol.PayloadRosterNotice)
+		requireText(t, "the abort reason", ledger.result.AbortReason, "were upgraded")
+		requireEqual(t, "the outcome", findLast[auditlog.Decision](ledger, "decision").Outcome, expected)
+	}
+}

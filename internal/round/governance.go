@@ -22,7 +22,8 @@ var errEndedForDeparture = errors.New("the investigation of the previous round w
 var errPostponedForChange = errors.New("the task and its trained updates stay valid, but the check-ins are repeated, " +
 	"because the round ended early to apply a governance change")
 
-// errEndedForUpgrade is the abort reason of a round that had no roster when a later protocol started.
+// errEndedForUpgrade is the abort reason of a round that had no roster when a later protocol started, or that only
+// dates the proposals that were approved by then.
 var errEndedForUpgrade = errors.New("the round ended before its roster, because the validators were upgraded")
 
 // HasEndedForChange reports whether abortReason is that of a round that ended before its roster to apply a change.
@@ -38,6 +39,15 @@ func (state *State) abortForChange() {
 		return
 	}
 	state.abortRound(ErrEndedForChange)
+}
+
+// abortForDeferredChange ends a round that follows an investigated round or an upgrade.
+func (state *State) abortForDeferredChange() {
+	if state.Snapshot.Investigation == nil {
+		state.abortRound(errEndedForUpgrade)
+		return
+	}
+	state.abortRound(errEndedForDeparture)
 }
 
 // getMaxArtifactBytes returns the size of a model or an aggregate of members, whichever is larger.

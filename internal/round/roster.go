@@ -76,7 +76,7 @@ func (state *State) removeExcludedCheckIns() {
 func (state *State) sealRoster() {
 	// With a roster, this round could be investigated too, and faulty hospitals could defer the change forever.
 	if state.Snapshot.HasDeferredDeparture {
-		state.abortRound(errEndedForDeparture)
+		state.abortForDeferredChange()
 		return
 	}
 	if len(state.CheckIns) == 0 && state.Governance.IsChangeWaiting() {

@@ -55,7 +55,7 @@ type Snapshot struct {
 	// Investigation is nil unless the previous round is investigated.
 	Investigation *investigation.Subject `cbor:",omitempty"`
 	// HasDeferredDeparture is set if a halt, or the removal or replacement of a validator, waits for the end of
-	// Investigation.
+	// Investigation, or if an upgrade has left approved proposals open. The round then gets no roster.
 	HasDeferredDeparture bool `cbor:",omitempty"`
 	// IsHalted is set if a quorum has halted the ledger for an upgrade. The round then neither starts an epoch nor has
 	// an Investigation.
@@ -64,8 +64,8 @@ type Snapshot struct {
 	WorkstationRhos map[string]differential.Decimal `cbor:",omitempty"`
 	// PatientRhos holds the part of WorkstationRhos, from protocol 6 on, that is for privacy_unit=patient.
 	PatientRhos map[string]differential.Decimal `cbor:",omitempty"`
-	// BindsCommitteeKeys selects identity.Committee.BindKeys. It is set from the first change of validators in protocol 6
-	// on, because an earlier epoch continues with its stored certificates.
+	// BindsCommitteeKeys selects identity.Committee.BindKeys. It is set from the first change of validators in
+	// protocol 6 on, because an earlier epoch continues with its stored certificates.
 	BindsCommitteeKeys bool `cbor:",omitempty"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.
 	FirstProtocol4Round uint64 `cbor:",omitempty"`

@@ -73,10 +73,11 @@ func TestOnlyProtocol5LogsTheSizeOfALargeSnapshot(t *testing.T) {
 	for _, version := range []int{4, 5} {
 		snapshot.Version = version
 		state, entry := round.Open(&snapshot)
-		isLogged := strings.Contains(string(entry), fmt.Sprint(`"snapshot_size_bytes":`, len(state.EncodedSnapshot.Join())))
+		sizeBytes := len(state.EncodedSnapshot.Join())
+		isLogged := strings.Contains(string(entry), fmt.Sprint(`"snapshot_size_bytes":`, sizeBytes))
 		requireEqual(t, fmt.Sprint("isLogged in protocol ", version), isLogged, version == 5)
 		requireEqual(t, "the acceptance without an entry",
-			state.GetMaxEarlierSnapshotBytes() >= len(state.EncodedSnapshot.Join()), version == 4)
+			state.GetMaxEarlierSnapshotBytes() >= sizeBytes, version == 4)
 	}
 }
 

@@ -179,6 +179,10 @@ func (recording *recording) checkUpgrade(t *testing.T, cluster *nodetest.Cluster
 	}
 	first := cluster.Validators[(lateIndex+1)%4]
 	waitUntilCurrent(cluster, first)
+	cluster.WaitUntil("the decisions that the upgrade has deferred", func() bool {
+		return !first.Node.Inspect().Snapshot.HasDeferredDeparture
+	})
+	waitUntilCurrent(cluster, first)
 	entries := readLog(first)
 	upgradeIndex := findEntry(entries, `{"type":"upgrade"`)
 	recordedCount := upgradeIndex
