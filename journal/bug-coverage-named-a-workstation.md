@@ -1,6 +1,6 @@
 # A metric's coverage named the workstation that reported NaN (partly fixed)
 
-Found by a model's trial of rounds on real processes.
+Found by a model's trial of rounds on real processes. [bug-metric-error-was-too-small.md](bug-metric-error-was-too-small.md) fixes the averaging and the stated error.
 
 **How it showed.** With 8 workstations, the logged `coverage` gave the sample count of the one without a report within 4 samples. An undefined
 AUROC means that its validation set has one class.

@@ -437,7 +437,7 @@ func (client *Client) verifyResult(response *protocol.Response, round uint64) (*
 		WeightCappedCount: entry.WeightCappedCount, WeightRaisedCount: entry.WeightRaisedCount,
 
 		NormLimit: entry.NormLimit.GetValue(), AggregateNorm: entry.AggregateNorm, NormBudget: entry.NormBudget,
-		Evaluation: convertEvaluation(entry.Evaluation),
+		Evaluation: convertEvaluation(entry),
 
 		StudyID: uint32(entry.Study), OtherRoundCount: round - 1 - submission.GetPreviousRound(entry.RoundStudy, round),
 	}

@@ -10,13 +10,19 @@ import (
 type Evaluation struct {
 	ModelDigest string             `json:"model_digest"`
 	Metrics     map[string]float64 `json:"metrics"`
+	// HasAdjustedWeights is set if the means are not weighted by the sample counts.
+	HasAdjustedWeights bool `json:"adjusted_weights,omitempty"`
 }
 
-func convertEvaluation(entry *auditlog.Evaluation) *Evaluation {
+func convertEvaluation(result *auditlog.RoundResult) *Evaluation {
+	entry := result.Evaluation
 	if entry == nil {
 		return nil
 	}
-	evaluation := &Evaluation{ModelDigest: entry.ModelDigest.String(), Metrics: map[string]float64{}}
+	evaluation := &Evaluation{
+		ModelDigest: entry.ModelDigest.String(), Metrics: map[string]float64{},
+		HasAdjustedWeights: result.HasAdjustedWeights(),
+	}
 	for _, metric := range entry.Metrics {
 		evaluation.Metrics[metric.Name] = metric.Value.GetValue()
 	}

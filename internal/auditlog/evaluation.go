@@ -18,13 +18,19 @@ type Evaluation struct {
 	DropRoundCount uint64 `json:"drop_round_count,omitempty"`
 }
 
+// HasAdjustedWeights reports that the round's means, those of its metrics too, are not weighted by the sample counts.
+func (result *RoundResult) HasAdjustedWeights() bool {
+	return result.WeightCappedCount+result.WeightRaisedCount > 0
+}
+
 // MetricValue is the weighted mean of the reports of one metric.
 type MetricValue struct {
 	Name  string  `json:"name"`
 	Value Decimal `json:"value"`
 	// Coverage is the share of the credited weight that has reported the metric. It is rounded up.
 	Coverage Decimal `json:"coverage"`
-	// Noise is two standard deviations of Value's rounding error, in the metric's units. It includes the noise that
-	// protocols 3 and 4 added. Format version 2 does not have it.
+	// Noise is two standard deviations of Value's rounding error, in the metric's units. From protocol 6 on it also
+	// bounds the effect of the factors on the weights, unless all have reported. It includes the noise that protocols 3
+	// and 4 added. Format version 2 does not have it.
 	Noise Decimal `json:"noise,omitempty"`
 }

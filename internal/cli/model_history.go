@@ -51,14 +51,16 @@ type evaluationRow struct {
 	Noises          map[string]float64 `json:"noise"`
 	Coverages       map[string]float64 `json:"coverage"`
 	DropRoundCount  uint64             `json:"drop_round_count"`
+	// HasAdjustedWeights is set if the means are not weighted by the sample counts.
+	HasAdjustedWeights bool `json:"adjusted_weights"`
 }
 
 func newModelHistoryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "history", Short: "Plot the aggregated metrics of the global models", Args: cobra.NoArgs,
 		Long: "Plot the aggregated metrics of the global models. A quorum of validators has signed each value.\n" +
-			"The figure after ± is two standard deviations of the value's rounding error.\n" +
-			"It excludes the random change of the weights in a round in which a workstation has not reported.",
+			"The figure after ± is two standard deviations of the value's error. If a workstation may not have\n" +
+			"reported, it includes a bound on the change of the other reports' weights.",
 	}
 	roundCount := command.Flags().Uint64("last", 144, "the number of the study's ended rounds to read; 0 for all")
 	afterRound := command.Flags().Uint64("after-round", 0, "instead of --last: read all rounds after this one")
@@ -97,7 +99,7 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount, afterRou
 	for _, result := range slices.Backward(results) {
 		history.addAdjustments(result)
 		if result.Evaluation != nil {
-			history.addEvaluation(result.Round, result.Evaluation)
+			history.addEvaluation(result)
 		}
 	}
 	return history, err
@@ -131,11 +133,12 @@ func (source *modelSource) listLatestResults(
 	return results, nil
 }
 
-func (history *modelHistory) addEvaluation(round uint64, evaluation *auditlog.Evaluation) {
+func (history *modelHistory) addEvaluation(result *auditlog.RoundResult) {
+	evaluation := result.Evaluation
 	row := evaluationRow{
-		ModelRound: evaluation.ModelRound, ModelDigest: evaluation.ModelDigest, EvaluationRound: round,
+		ModelRound: evaluation.ModelRound, ModelDigest: evaluation.ModelDigest, EvaluationRound: result.Round,
 		Values: map[string]float64{}, Noises: map[string]float64{}, Coverages: map[string]float64{},
-		DropRoundCount: evaluation.DropRoundCount,
+		DropRoundCount: evaluation.DropRoundCount, HasAdjustedWeights: result.HasAdjustedWeights(),
 	}
 	for _, metric := range evaluation.Metrics {
 		row.Values[metric.Name] = metric.Value.GetValue()
@@ -182,9 +185,15 @@ func (history *modelHistory) writeEvaluations(table io.Writer) {
 			if noise, isStated := row.Noises[name]; isStated {
 				fmt.Fprintf(table, " ±%.2g", noise)
 			}
+			if _, isPublished := row.Values[name]; isPublished && row.HasAdjustedWeights {
+				fmt.Fprint(table, " *")
+			}
 			fmt.Fprint(table, "\t")
 		}
 		fmt.Fprintf(table, "%s\t%s\n", history.describeRow(row), bars[index])
+	}
+	if slices.ContainsFunc(history.Evaluations, func(row evaluationRow) bool { return row.HasAdjustedWeights }) {
+		fmt.Fprintln(table, "\n* Not the mean by samples: the round has capped or raised a workstation's weight.")
 	}
 	if history.HasLastingDrop {
 		fmt.Fprintf(table, "\nALERT: for %d evaluations, %s has been well short of that of round %d. Run 'fedledger "+

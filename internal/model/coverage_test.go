@@ -21,9 +21,9 @@ func TestAggregateDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
 }
 
 func TestAveragedAggregatesDoNotNameTheWorkstationWithoutAReport(t *testing.T) {
-	knownissue.ExpectFailure(t, "the mean coverage of many rounds names the workstation", func() error {
-		return checkMissingReportIsHidden(24, 50, countCoverageVotes)
-	})
+	if err := checkMissingReportIsHidden(24, 50, countCoverageVotes); err != nil {
+		t.Error(err)
+	}
 }
 
 // A round shows whether all its workstations have reported, and its log entries name the absent ones.
@@ -47,27 +47,32 @@ func TestAbsenceDoesNotNameTheWorkstationWithoutAReport(t *testing.T) {
 
 func TestStatedErrorCoversTheMeanWithoutAReport(t *testing.T) {
 	const trialCount = 40
-	reports := []string{"0.7", "0.8", "0.9", "nan"}
-	manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
-	encoding := newDefaultEncoding()
-	encoding.MemberCount = len(reports)
-	encoding.Metrics = []Metric{{"accuracy", 0, 1}}
-	weights := slices.Repeat([]Weight{{1, 4, 0}}, len(reports))
-	source := rand.NewChaCha8([32]byte{})
-	coveredCount := 0
-	for range trialCount {
-		sums := aggregateReports(manifest, global, encoding, reports, source)
-		mean := encoding.DecodeMetrics(sums, Weight{4, 4, 0})[0]
-		if math.Abs(mean.Score-0.8) <= 2*encoding.GetMeanDeviation(weights, mean.Coverage) {
-			coveredCount++
+	for expected, reports := range map[float64][]string{
+		0.8:     {"0.7", "0.8", "0.9", "nan"},
+		2.0 / 3: {"0", "1", "1", "nan"},
+		0.5:     append(slices.Repeat([]string{"0", "1"}, 10), "nan"),
+	} {
+		manifest, global := inferModel(buildFile(nil, newF32("weight", 0)))
+		encoding := newDefaultEncoding()
+		encoding.MemberCount = len(reports)
+		encoding.Metrics = []Metric{{"accuracy", 0, 1}}
+		count := uint64(len(reports))
+		weights := slices.Repeat([]Weight{{1, count, 0}}, len(reports))
+		source := rand.NewChaCha8([32]byte{})
+		coveredCount := 0
+		for range trialCount {
+			sums := aggregateReports(manifest, global, encoding, reports, source)
+			mean := encoding.DecodeMetrics(sums, Weight{count, count, 0})[0]
+			deviation := encoding.GetMeanDeviation(weights, mean.Coverage) +
+				encoding.BoundWeightDeviation(weights, mean.Score, mean.Coverage)
+			if math.Abs(mean.Score-expected) <= 2*deviation {
+				coveredCount++
+			}
+		}
+		if coveredCount < trialCount*9/10 {
+			t.Errorf("reports %q: coveredCount=%d of %d, expected 95%%", reports, coveredCount, trialCount)
 		}
 	}
-	knownissue.ExpectFailure(t, "the stated error excludes the random weights", func() error {
-		if coveredCount < trialCount*8/10 {
-			return fmt.Errorf("coveredCount=%d of %d, expected 95%%", coveredCount, trialCount)
-		}
-		return nil
-	})
 }
 
 // aggregateReports sums one update for each of reports, with equal weights.
@@ -79,6 +84,7 @@ func aggregateReports(
 	weight := Weight{1, uint64(encoding.MemberCount), 0}
 	for _, report := range reports {
 		trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
+		requireValue(source.Read(encoding.MetricSecret[:]))
 		requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
 		for position, value := range update {
 			aggregate[position] += value
@@ -118,6 +124,7 @@ func checkMissingReportIsHidden(drawCount, roundCount int, countVotes voteCounte
 			report := map[bool]string{false: "0.9", true: "nan"}[index == victimIndex]
 			trained := buildFile(map[string]string{MetricKeyPrefix + "accuracy": report}, newF32("weight", 0))
 			weight := Weight{uint64(count), totalSampleCount, 0}
+			requireValue(source.Read(encoding.MetricSecret[:]))
 			for range roundCount {
 				requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, source))
 				coverage := float64(countVotes(update[manifest.GetUpdateLength(nil):])) / rosterVoteCount

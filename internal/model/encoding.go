@@ -20,6 +20,8 @@ type Encoding struct {
 	IsPacked bool
 	// Metrics have their coordinates after those of the model and its low digits.
 	Metrics []Metric
+	// MetricSecret selects the factors on the weights of one workstation's reports. It is the same in all rounds.
+	MetricSecret [32]byte `cbor:"-"`
 	// LegacyMetricNoise is nil, except in the replay of an earlier protocol.
 	LegacyMetricNoise *LegacyMetricNoise
 	// Round is the ledger's. AppliedRound counts the study's applied rounds with this one, and selects how the next

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -47,7 +48,7 @@ func (metric Metric) ComputeValue(score float64) float64 {
 type MetricTallies struct {
 	// Score has the score of each workstation, with the factor on its weight, and 1/2 in place of a missing report.
 	Score Tally `cbor:",omitzero"`
-	// Coverage has the random factor on the weight of each report, whose mean is 1, and 0 for each missing one.
+	// Coverage has the secret factor on the weight of each report, whose mean is 1, and 0 for each missing one.
 	Coverage Tally `cbor:",omitzero"`
 	// Exact has the scores at their exact weights. It is zero unless all have reported, because it would name the rest.
 	Exact Tally `cbor:",omitzero"`
@@ -60,8 +61,10 @@ type MetricSums [MaxMetricCount]MetricTallies
 type MetricMean struct {
 	// Score is from 0 for Metric.Worst to 1 for Metric.Best.
 	Score float64
-	// Coverage is the share of the credited weight that has reported the metric, with noise unless all have.
+	// Coverage is the share of the credited weight that has reported the metric, with noise unless IsExact.
 	Coverage float64
+	// IsExact is set if all credited workstations have reported, so that no weight has changed.
+	IsExact bool
 }
 
 // GetUpdateLength returns the number of integers in an update or an aggregate with metrics.
@@ -107,6 +110,26 @@ func (encoding Encoding) GetMeanDeviation(weights []Weight, coverage float64) fl
 	return math.Sqrt(variance) / (voteCount * coverage)
 }
 
+// BoundWeightDeviation bounds the standard deviation that the factors on the weights give score, whichever of the
+// credited weights have reported at least minCoverage. Values in [0, 1] with the mean m vary by at most m(1 - m).
+func (encoding Encoding) BoundWeightDeviation(weights []Weight, score, minCoverage float64) float64 {
+	var creditedFraction, maxVariance float64
+	for _, weight := range weights {
+		fraction := weight.getFraction()
+		change := encoding.ComputeMaxWeightChange(fraction)
+		creditedFraction += fraction
+		maxVariance = max(maxVariance, fraction*change*change/3)
+	}
+	return math.Sqrt(maxVariance/creditedFraction*score*(1-score)) / minCoverage
+}
+
+// DrawWeightFactor returns a uniform value in [0, 1) that a workstation keeps for metric. With a new one in each round,
+// the mean coverage of many rounds would give the exact weight of the missing reports.
+func (encoding Encoding) DrawWeightFactor(metric Metric) float64 {
+	seed := wire.Domain{}.Hash("metric-weight", encoding.MetricSecret, metric.Name)
+	return rand.New(rand.NewChaCha8(seed)).Float64()
+}
+
 // SumMetrics returns the tallies in the coordinates of an aggregate from GetUpdateLength(nil) on. A tally with an
 // impossible slot is zero, and so are Score and Coverage if the other one has such a slot.
 func SumMetrics(coordinates []int32) (sums MetricSums) {
@@ -129,7 +152,10 @@ func (encoding Encoding) DecodeMetrics(sums MetricSums, credited Weight) []Metri
 	for index := range means {
 		if exact := sums[index].Exact; exact != (Tally{}) && exact.isWithin(credited, encoding.MemberCount, 1) {
 			voteCount := float64(exact.For) + float64(exact.Against)
-			means[index] = MetricMean{float64(exact.For) / voteCount, min(1, voteCount/credited.getVoteCount())}
+			means[index] = MetricMean{
+				Score: float64(exact.For) / voteCount, Coverage: min(1, voteCount/credited.getVoteCount()),
+				IsExact: true,
+			}
 			continue
 		}
 		score, coverage := sums[index].Score, sums[index].Coverage
@@ -199,7 +225,8 @@ func (update *update) drawMetricIntegers(destination []int32, random io.Reader) 
 	for index, report := range update.metricReports {
 		coverage := 0.0
 		if report.isReported {
-			coverage = 1 + float64(weightWidth*(float64(generator.Float64())-0.5))
+			draw := update.encoding.DrawWeightFactor(update.encoding.Metrics[index])
+			coverage = 1 + float64(weightWidth*(float64(draw)-0.5))
 		}
 		offset := float64(coverage * (report.score - 0.5))
 		slots := coordinates[index*coordinatesPerMetric:][:coordinatesPerMetric]

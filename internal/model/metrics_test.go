@@ -45,6 +45,7 @@ func sumReports(encoding Encoding, reportCount int, random *rand.ChaCha8) []int3
 		}
 		trained := buildFile(metadata, newF32("weight", 5))
 		weight := Weight{1, uint64(encoding.MemberCount), 0}
+		requireValue(random.Read(encoding.MetricSecret[:]))
 		requireValue(manifest.EncodeUpdate(update, global, trained, encoding, weight, random))
 		for index, value := range update {
 			aggregate[index] += value

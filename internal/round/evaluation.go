@@ -33,9 +33,12 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 	weights, largestShare := closure.listWeights()
 	maxChange := encoding.ComputeMaxWeightChange(
 		largestShare * float64(closure.Weight.SampleCount) / float64(closure.Weight.TotalSampleCount))
-	for index, mean := range encoding.DecodeMetrics(result.MetricSums, closure.Weight) {
+	means := encoding.DecodeMetrics(result.MetricSums, closure.Weight)
+	isShownExact := state.updateReportHistory(encoding.Metrics, means)
+	minPublishedCoverage := (1 + largestShare) / 2
+	for index, mean := range means {
 		// Half of the weight outside the largest workstation must report, so that no mean is one workstation's value.
-		if mean.Coverage < (1+largestShare)/2 {
+		if mean.Coverage < minPublishedCoverage {
 			continue
 		}
 		// After dropouts, the noise on that workstation's weight could reach this coverage alone.
@@ -50,12 +53,18 @@ func (state *State) evaluateModel(result *protocol.Result) *auditlog.Evaluation 
 			statedCoverage = 1 - float64(step*math.Floor((1-mean.Coverage)/step))
 		}
 		deviation := encoding.GetMeanDeviation(weights, statedCoverage)
+		if !isShownExact[index] {
+			minCoverage := max(minPublishedCoverage, statedCoverage-float64(2*largestShare))
+			deviation = encoding.GetMeanDeviation(weights, minCoverage) +
+				encoding.BoundWeightDeviation(weights, mean.Score, minCoverage)
+		}
 		evaluation.Metrics = append(evaluation.Metrics, auditlog.MetricValue{
 			Name:     metric.Name,
 			Value:    auditlog.FormatDecimal(metric.ComputeValue(mean.Score)),
 			Coverage: auditlog.FormatDecimal(statedCoverage),
 			Noise:    auditlog.FormatDecimal(noiseDeviationCount * deviation * math.Abs(metric.Best-metric.Worst)),
 		})
+		// The factors on the weights are the same in each round, so only the rounding can favor one model by chance.
 		if index == 0 {
 			evaluation.IsBest = state.recordScore(mean.Score, encoding.GetMeanDeviation(weights, mean.Coverage))
 		}

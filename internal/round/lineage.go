@@ -19,6 +19,7 @@ func (context *Context) getCurrentModel() protocol.RetainedModel {
 func (state *State) advanceModel(next *StudyState) {
 	result := state.Result
 	next.Model = result.ModelDigest
+	next.ReportHistory = state.reportHistory
 	next.Models = state.listModelsWithResult()
 	state.markBestModel(next.Models)
 	next.Evaluation = state.evaluation

@@ -95,6 +95,8 @@ type State struct {
 	nextSubject *investigation.Subject
 	// evaluation is StudyState.Evaluation with the round's own result.
 	evaluation protocol.EvaluationSummary
+	// reportHistory is StudyState.ReportHistory with the round's own result.
+	reportHistory ReportHistory
 	// migrated is nil unless an earlier protocol version opened the round.
 	migrated legacyRound
 }
@@ -157,6 +159,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		RecoveryMessages: make([][]byte, members.CountValidators()),
 		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, &snapshot.Membership),
 		evaluation:       view.Evaluation,
+		reportHistory:    view.ReportHistory,
 		creditIndexes:    map[uint32]int64{},
 		headsByChain:     map[chainID]*Batch{},
 		earlyBatches:     map[wire.Digest][]*Batch{},

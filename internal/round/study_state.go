@@ -23,6 +23,8 @@ type StudyState struct {
 	// OptimizerState is the digest of the server optimizer's state, an artifact. It is zero before the first step.
 	OptimizerState wire.Digest                `cbor:",omitzero"`
 	Evaluation     protocol.EvaluationSummary `cbor:",omitzero"`
+	// ReportHistory is zero before protocol 6.
+	ReportHistory ReportHistory `cbor:",omitzero"`
 	// FrozenWeights has an element for each cohort that has had a release.
 	FrozenWeights []FrozenWeights `cbor:",omitempty"`
 	// Steps is protocol.Opening.Steps.

@@ -168,6 +168,7 @@ func (participation *Participation) VerifyRoster(response *protocol.Response) (*
 	participation.colleagueCount = participation.countColleagues(roster.Members)
 	weight := roster.GetWeight(position, participation.checkIn.CheckIn.SampleCount)
 	encoding := participation.opening.GetEncoding(roster)
+	encoding.MetricSecret = DeriveMetricSecret(participation.key)
 	participation.roster = &verifiedRoster{
 		digest: entry.RosterDigest, content: roster, position: position, weight: weight,
 		encoding: encoding, charges: roster.GetCharges(position), hasFrozenWeights: len(roster.FrozenWeights) > 0,
@@ -225,6 +226,11 @@ func (participation *Participation) GetWeight() (model.Weight, error) {
 	participation.mutex.Lock()
 	defer participation.mutex.Unlock()
 	return participation.getWeightLocked()
+}
+
+// DeriveMetricSecret returns model.Encoding.MetricSecret of the workstation with key.
+func DeriveMetricSecret(key *identity.PrivateKey) wire.Digest {
+	return wire.Domain{}.Hash("metric-secret", key.GetEd25519().Seed())
 }
 
 // GetEncoding returns the encoding of the round's updates. VerifyRoster must have succeeded.

@@ -5,10 +5,12 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/failover"
+	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger/safety"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/round/investigation"
@@ -140,4 +142,7 @@ func addSeeds(vectors golden.Vectors) {
 		order = append(order, gateway.Hospital)
 	}
 	vectors["hash/failover-order"] = order
+	secret := submission.DeriveMetricSecret(identity.NewKeyFromSeed([32]byte{7}))
+	vectors["hash/metric-secret"] = secret
+	vectors["hash/metric-weight"] = model.Encoding{MetricSecret: secret}.DrawWeightFactor(model.Metric{Name: "loss"})
 }

@@ -47,6 +47,7 @@ def _escape_name(name: str) -> str:
 
 def _list_series(evaluation: Any) -> dict[str, float]:
     values = {"model round": evaluation["model_round"]}
+    values["adjusted weights"] = float(evaluation["adjusted_weights"])
     for group, suffix in (("metrics", ""), ("coverage", " coverage"), ("noise", " noise")):
         values |= {_escape_name(name) + suffix: value for name, value in evaluation[group].items()}
     return values

@@ -9,20 +9,22 @@ const minLabelWidthPixels = 56;
 
 /** Returns {round, value, text, className} for each evaluation of the metric with name, by the round of its model. */
 function listPoints(state, name) {
-  return state.results.flatMap(({ evaluation }) => {
+  return state.results.flatMap((result) => {
+    const { evaluation } = result;
     const metric = evaluation?.metrics.find((candidate) => candidate.name === name);
     if (!metric) return [];
     const isBest = evaluation.model_round === state.evaluation.summary?.best_round;
     const className = isBest ? "best" : evaluation.drop_round_count ? "drop" : "";
-    return [{ round: evaluation.model_round, value: Number(metric.value), text: formatMetric(metric), className }];
+    return [{ round: evaluation.model_round, value: Number(metric.value), text: formatMetric(metric, result), className }];
   });
 }
 
 const formatValue = (value) => String(Number(value.toPrecision(4)));
 
-/** Returns the value of a metric with its noise, which entries of protocol 2 lack. */
-export const formatMetric = ({ value, noise }) =>
-  formatValue(Number(value)) + (Number(noise) ? ` ± ${Number(Number(noise).toPrecision(2))}` : "");
+/** Returns the value of a metric of result with its noise, which entries of protocol 2 lack. */
+export const formatMetric = ({ value, noise }, result) =>
+  formatValue(Number(value)) + (Number(noise) ? ` ± ${Number(Number(noise).toPrecision(2))}` : "") +
+  (result.weight_capped_count + result.weight_raised_count > 0 ? " (adjusted weights)" : "");
 
 /** Returns a sentence if a proposal has replaced the model at the end of the round of result. */
 export function describeReplacement({ round, replacement }) {

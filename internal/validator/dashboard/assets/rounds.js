@@ -27,14 +27,15 @@ export function createRoundButton(idPrefix, round, isSelected = false) {
   return button;
 }
 
-function describeResult({ idle: isIdle, abort_reason: abortReason, evaluation }) {
+function describeResult(result) {
+  const { idle: isIdle, abort_reason: abortReason, evaluation } = result;
   if (isIdle) return "No training, for a pause or a governance change";
   // The rule names a workstation that did its part, which readers would otherwise take for the cause.
   if (abortReason?.includes(" has neighbors that ")) {
     return `Too many others were missing to hide the update of a healthy workstation (${abortReason})`;
   }
   if (!evaluation) return abortReason;
-  const values = evaluation.metrics.map((metric) => `${metric.name} ${formatMetric(metric)}`);
+  const values = evaluation.metrics.map((metric) => `${metric.name} ${formatMetric(metric, result)}`);
   return `Model of round ${evaluation.model_round}: ${values.join(", ")}`;
 }
 
