@@ -91,7 +91,7 @@ var privacyBugs = []bug{{
 	detectors: []string{"governance.TestProposerCannotSubstituteTheShareKey"},
 }, {
 	name: "study: one workstation's metric is published", file: "round/evaluation.go",
-	original:    "mean.Coverage < (1+largestShare)/2",
+	original:    "mean.Coverage < minPublishedCoverage",
 	replacement: "mean.Coverage < largestShare/2",
 	detectors:   []string{"node.TestMetricIsPublishedOnlyIfMostWorkstationsReportIt"},
 }, {
