@@ -221,6 +221,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A metric with capped weights was printed as the mean by samples](bug-metric-hid-its-capped-weights.md) | |
+| [A metric's stated error was too small if a workstation omitted it](bug-metric-error-was-too-small.md) | |
 | [`run_trainer` interrupted the work after a study's last update](bug-work-after-send-was-interrupted.md) | |
 | [`fedledger-track` mixed two studies, and refused two flags](bug-tracker-mixed-runs.md) | |
 | [A trainer's read-only directory kept its scans, and the agent could not start](bug-read-only-directory-prevented-the-start.md) | |
