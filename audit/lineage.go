@@ -71,14 +71,9 @@ type Contributor struct {
 // TraceLineage verifies the whole log in directory, and returns the lineage of modelFile, a safetensors file. If
 // several steps have given the same model, the lineage ends with the first.
 func TraceLineage(ctx context.Context, genesis *Genesis, directory string, modelFile []byte) (*Lineage, error) {
-	// An export repeats tied tensors, and another program may have saved the file in another order. The totals of an
-	// exact query have no tensor to average, so only their own digest finds them.
-	canonical := modelFile
-	manifest, err := model.InferManifest(modelFile, model.InferOptions{})
-	if err == nil {
-		canonical, err = manifest.Canonicalize(modelFile)
-	}
-	if err != nil && !errors.Is(err, model.ErrNoParameters) {
+	// An export repeats tied tensors, and another program may have saved the file in another order.
+	canonical, err := model.CanonicalizeFile(modelFile)
+	if err != nil {
 		return nil, err
 	}
 	graph := &modelGraph{

@@ -73,3 +73,25 @@ func TestLineageFollowsRollbacksAndConfigurations(t *testing.T) {
 	_, err = TraceLineage(t.Context(), log.genesis, directory, files[7])
 	requireError(t, err, ErrUnknownModel, digests[7].String())
 }
+
+func TestLineageFindsAModelWithAKeptInfinity(t *testing.T) {
+	file, err := safetensors.Encode(&safetensors.File{Tensors: []safetensors.Tensor{
+		{Name: "w", DType: safetensors.C64, Shape: []int{1}, Data: make([]byte, 8)},
+		{Name: "mask", DType: safetensors.F32, Shape: []int{1}, Data: []byte{0, 0, 0x80, 0xff}},
+	}, Metadata: map[string]string{model.TiedKey: `{"tied":"w"}`}})
+	requireSuccess(t, err)
+	manifest, err := model.InferManifest(file,
+		model.InferOptions{Overrides: []model.Override{{Pattern: "mask", Rule: model.Kept}}})
+	requireSuccess(t, err)
+	canonical, err := manifest.Canonicalize(file)
+	requireSuccess(t, err)
+	exported, err := model.ExportFile(canonical)
+	requireSuccess(t, err)
+	log := newPolicyLog(func(*membership.Genesis) {}).runRound(wire.HashBytes(canonical), 0, 1)
+	for _, saved := range [][]byte{file, canonical, exported} {
+		lineage, err := TraceLineage(t.Context(), log.genesis, log.writeDirectory(t), saved)
+		if err != nil || len(lineage.Steps) != 2 {
+			t.Errorf("the lineage is %+v with error %v, expected the first model and one round", lineage, err)
+		}
+	}
+}
