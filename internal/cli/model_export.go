@@ -103,6 +103,9 @@ func newModelExportCommand() *cobra.Command {
 			digest = selectedDigest
 		case flags.Changed("round"):
 			digest, err = source.findRoundModelDigest(ctx, *round)
+			if errors.Is(err, errNoRoundModel) {
+				digest, err = source.findInstalledDigest(ctx, *round)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -149,7 +152,8 @@ func (source *modelSource) findRoundModelDigest(ctx context.Context, round uint6
 }
 
 // errNoRoundModel reports a model that no single entry of the log certifies for its round.
-var errNoRoundModel = errors.New("the study's model is not the result of that round; use a digest of 'model list'")
+var errNoRoundModel = errors.New(
+	"no entry of the log names the study's model of that round; use a digest of 'model list'")
 
 // findResultDigest is findRoundModelDigest if the next round may be of another study.
 func (source *modelSource) findResultDigest(ctx context.Context, round uint64) (wire.Digest, error) {
@@ -166,6 +170,46 @@ func (source *modelSource) findResultDigest(ctx context.Context, round uint64) (
 		return wire.Digest{}, fmt.Errorf("round %d: %w", round, errNoRoundModel)
 	}
 	return result.ModelDigest, nil
+}
+
+// findInstalledDigest returns the listed model of round if the study's next round has opened with it or, without such a
+// round, if the study's task names it.
+func (source *modelSource) findInstalledDigest(ctx context.Context, round uint64) (digest wire.Digest, err error) {
+	models, err := source.ListModels(ctx)
+	if err != nil {
+		return digest, err
+	}
+	var listed protocol.ListedModel
+	for index := range models {
+		if isModelOfRound(models, index, round) {
+			listed = models[index]
+		}
+	}
+	laterRound := listed.EndRound
+	if laterRound == 0 {
+		task, err := source.GetTask(ctx, source.studyName, source.opening)
+		if err != nil {
+			return digest, err
+		}
+		digest = task.Model
+		laterRound = task.PreviousRound
+	}
+	for laterRound > round {
+		entry, err := source.GetEndedOpeningEntry(ctx, laterRound)
+		if err != nil {
+			return digest, err
+		}
+		if entry.Study != source.study {
+			digest = wire.Digest{}
+			break
+		}
+		digest = entry.ModelDigest
+		laterRound = entry.PreviousRound
+	}
+	if digest != listed.Digest || digest == (wire.Digest{}) {
+		return digest, fmt.Errorf("round %d: %w", round, errNoRoundModel)
+	}
+	return digest, nil
 }
 
 // findListedDigest is findRoundModelDigest that takes the word of models where the log certifies nothing.

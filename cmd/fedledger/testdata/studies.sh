@@ -70,6 +70,11 @@ fedledger model export first.safetensors --study lung --round "$first_round" --k
 expect_output "$first_model" fedledger model inspect first.safetensors
 expect_output 'manifest [0-9a-f]+\)$' fedledger study rollback lung "$first_round" --directory north
 wait_until eval '[ "$(get_model lung)" = "$first_model" ]'
+# The first and the restored model are the result of no round.
+fedledger model list --study lung --directory north | sed -n '2p; $p' > models.txt
+while read -r round _ digest _; do
+  expect_output "$digest" fedledger model export listed.safetensors --study lung --round "$round" --directory north
+done < models.txt
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory west-ct
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory north-mri
 
