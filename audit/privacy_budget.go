@@ -40,7 +40,7 @@ func (study *studyState) chargeRound(result *auditlog.RoundResult) error {
 	isAborted := result.Outcome == auditlog.OutcomeAborted
 	if settings.IsDifferential() {
 		accountant.Delta = settings.GetDelta()
-	} else if !isAborted {
+	} else if mayHaveReleased(result) {
 		accountant.UncoveredReleaseCount++
 	}
 	if result.Budget != nil && (!isAborted || result.Budget.SpentRho != accountant.SpentRho) {
@@ -61,7 +61,7 @@ type PrivacyReport struct {
 	// Epsilon is rounded up, and holds at Delta, which is the ledger's latest setting.
 	Epsilon float64 `json:"epsilon"`
 	Delta   float64 `json:"delta"`
-	// UncoveredReleaseCount counts the published and failed rounds under other policies, which Epsilon excludes.
+	// UncoveredReleaseCount counts the releases under other policies, which Epsilon excludes.
 	UncoveredReleaseCount int64 `json:"uncovered_releases"`
 }
 

@@ -106,13 +106,20 @@ func (credits *roundCredits) addContribution(contribution *auditlog.Contribution
 	return nil
 }
 
+func mayHaveReleased(result *auditlog.RoundResult) bool {
+	return result.Outcome != auditlog.OutcomeAborted || result.AbortReason == auditlog.AbortReasonClosureLost
+}
+
 // checkRelease applies the rules of the study and its policy to a round whose aggregate may be known.
 func (state *ledgerState) checkRelease(result *auditlog.RoundResult) error {
-	if result.Outcome == auditlog.OutcomeAborted || state.RoundProtocol < firstPolicyProtocol {
+	if !mayHaveReleased(result) || state.RoundProtocol < firstPolicyProtocol {
 		return nil
 	}
 	study := state.getRoundStudy()
 	study.ReleaseCount++
+	if result.Outcome == auditlog.OutcomeAborted {
+		return nil // The credits of the lost close are not in the log.
+	}
 	minCount := study.Terms.CollusionLimit + membership.MinSurvivorCount
 	switch credits := &state.Credits; {
 	case state.RoundStudy != 0 && len(credits.CreditCounts) < minCount:

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
@@ -16,30 +17,41 @@ const hospitalNameCount = 11
 
 // executeStep lets hospitals sign one or several actions, or advances the round.
 func (ledger *randomLedger) executeStep() {
-	switch choice := ledger.random.IntN(100); {
-	case ledger.earlier != nil && ledger.random.IntN(200) == 0:
+	if ledger.earlier != nil && ledger.random.IntN(200) == 0 {
 		ledger.executeBlock(ledger.newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{}))
-	case choice < 34:
-		ledger.proposeChange()
-	case choice < 40:
+	}
+	switch ledger.drawCase("step", 34, 6, 8, 3, 8, 4, 3, 2, 4, 2, 1, 14) {
+	case 0:
+		ledger.proposeChange(ledger.drawChange())
+	case 1:
 		ledger.submitVote()
-	case choice < 48:
+	case 2:
 		ledger.joinStudy(ledger.drawStudyID())
-	case choice < 51:
+	case 3:
 		ledger.submitConsent(ledger.drawHospital(), ledger.drawStudyID(), true)
-	case choice < 59:
+	case 4:
 		ledger.submitLeadChange()
-	case choice < 65:
+	case 5:
 		ledger.submitOwnAction(ledger.drawHospital())
-	case choice < 67:
+	case 6:
+		ledger.enrollFirstWorkstations()
+	case 7:
 		ledger.acceptPolicy()
-	case choice < 71:
+	case 8:
 		signed := drawElement(ledger, ledger.signedActions...)
 		ledger.submitAction(ledger.findHospital(signed.hospital), signed.action)
-	case choice < 85:
-		ledger.advancePhase()
+	case 9:
+		ledger.deleteStudy(ledger.drawActiveStudyID())
+	case 10:
+		ledger.createStudyBeforeEnrollments()
 	default:
+		ledger.advancePhase()
+	}
+	if ledger.drawChance(15) {
 		ledger.finishRound()
+	}
+	if id := ledger.drawActiveStudyID(); len(ledger.selectStudy(id).ListUndecidedParticipants()) > 2 {
+		ledger.joinStudy(id)
 	}
 }
 
@@ -62,10 +74,19 @@ func (ledger *randomLedger) drawHospitalName() string {
 // drawStudyID prefers the latest studies, and may return a deleted or future one.
 func (ledger *randomLedger) drawStudyID() membership.StudyID {
 	count := len(ledger.Membership.Studies)
-	if ledger.drawChance(50) {
-		return membership.StudyID(max(0, count-ledger.random.IntN(3)))
+	existing := drawElement(ledger, ledger.Membership.ListStudies()...).GetID()
+	ids := []int{0, count, int(existing), ledger.random.IntN(count + 2)}
+	return membership.StudyID(ids[ledger.drawCase("study", 2, 2, 3, 1)])
+}
+
+// drawActiveStudyID usually returns a study with terms that has not ended.
+func (ledger *randomLedger) drawActiveStudyID() membership.StudyID {
+	study := drawElement(ledger, slices.DeleteFunc(ledger.Membership.ListStudies()[1:],
+		func(study *membership.Study) bool { return study.IsEnded })...)
+	if study == nil || ledger.drawChance(10) {
+		return ledger.drawStudyID()
 	}
-	return membership.StudyID(ledger.random.IntN(count + 2))
+	return study.GetID()
 }
 
 // selectStudy returns study 0 in place of one that does not exist.
@@ -84,16 +105,54 @@ func (ledger *randomLedger) drawProposalID() uint64 {
 	return ledger.random.Uint64N(ledger.Governance.GetState().ProposalCount + 2)
 }
 
-func (ledger *randomLedger) proposeChange() {
+func (ledger *randomLedger) proposeChange(change governance.Change) {
 	lifetime := drawElement(ledger, time.Minute, time.Hour, 7*24*time.Hour, governance.MaxLifetime)
-	motion := &governance.Motion{
-		Change: ledger.drawChange(), ExpiresUnixMillis: ledger.unixMillis + lifetime.Milliseconds(),
+	motion := &governance.Motion{Change: change, ExpiresUnixMillis: ledger.unixMillis + lifetime.Milliseconds()}
+	proposer := ledger.random.IntN(len(ledger.Committee.Keys))
+	if ledger.drawChance(10) {
+		proposer = ledger.drawHospital()
 	}
-	proposer := ledger.drawHospital()
 	action := governance.Action{Propose: motion, Accept: ledger.signProposedPolicy(proposer, &motion.Change)}
 	if id := ledger.submitAction(proposer, action).Proposal; ledger.drawChance(80) {
 		ledger.approveProposal(id)
 	}
+}
+
+// deleteStudy ends study id and the queries that evaluate it, and deletes it. Their hospitals then join them again.
+func (ledger *randomLedger) deleteStudy(id membership.StudyID) {
+	ids := []membership.StudyID{id}
+	for _, study := range ledger.Membership.ListStudies() {
+		if query := study.GetQuery(); query != nil && query.EvaluatedStudy == id && id != 0 {
+			ids = append(ids, study.GetID())
+		}
+	}
+	for _, ended := range ids {
+		ledger.joinStudy(ended)
+		ledger.proposeChange(governance.Change{Kind: governance.EndStudy, Study: ended})
+	}
+	ledger.finishRound()
+	ledger.proposeChange(governance.Change{Kind: governance.DeleteStudy, Study: id})
+	ledger.finishRound()
+	for _, ended := range ids {
+		ledger.joinStudy(ended)
+	}
+}
+
+// createStudyBeforeEnrollments revokes all workstations until a study is created, and then changes that.
+func (ledger *randomLedger) createStudyBeforeEnrollments() {
+	for _, workstation := range ledger.Membership.Workstations {
+		if !workstation.IsRevoked {
+			revocation := governance.Action{Revoke: []string{workstation.Name}}
+			ledger.submitAction(ledger.findHospital(workstation.Hospital), revocation)
+		}
+	}
+	ledger.proposeChange(ledger.drawStudy())
+	ledger.finishRound()
+	ledger.enrollFirstWorkstations()
+	ledger.proposeChange(governance.Change{
+		Kind: governance.SetConfiguration, Study: membership.StudyID(len(ledger.Membership.Studies)),
+		Settings: ledger.drawConfiguration(),
+	})
 }
 
 func (ledger *randomLedger) approveProposal(id uint64) {
@@ -187,6 +246,16 @@ func (ledger *randomLedger) drawWorkstationName(hospital string) string {
 	return fmt.Sprint(hospital, "-", ledger.random.IntN(3))
 }
 
+func (ledger *randomLedger) enrollFirstWorkstations() {
+	samples := ledger.Membership.SumEnrolledSamples()
+	for index, hospital := range ledger.Membership.Hospitals {
+		if name := hospital.Name + "-0"; samples[hospital.Name] == 0 {
+			enrollment := governance.Enrollment{Name: name, Key: ledger.registerKey(name), MaxSampleCount: 50}
+			ledger.submitAction(index, governance.Action{Enroll: []governance.Enrollment{enrollment}})
+		}
+	}
+}
+
 func (ledger *randomLedger) submitOwnAction(hospital int) {
 	name := ledger.Membership.Hospitals[hospital].Name
 	workstation := ledger.drawWorkstationName(name)
@@ -211,7 +280,7 @@ func (ledger *randomLedger) submitOwnAction(hospital int) {
 }
 
 func (ledger *randomLedger) submitLeadChange() {
-	id := ledger.drawStudyID()
+	id := ledger.drawActiveStudyID()
 	view := ledger.selectStudy(id)
 	var change governance.Change
 	switch ledger.random.IntN(8) {

@@ -26,64 +26,70 @@ var drawnSettings = map[string][]string{
 // drawChange returns any change that a proposal can carry, for a subject that may not exist.
 func (ledger *randomLedger) drawChange() (change governance.Change) {
 	id := ledger.drawStudyID()
-	if ledger.drawChance(20) {
-		id = 0
-	}
 	view := ledger.selectStudy(id)
-	switch choice := ledger.random.IntN(100); {
-	case choice < 22:
+	switch ledger.drawCase("change", 22, 8, 6, 14, 9, 5, 4, 9, 4, 3, 4, 12) {
+	case 0:
 		return ledger.drawConsortiumChange()
-	case choice < 30:
-		change = ledger.drawModelChange()
-		change.Kind = governance.CreateStudy
-		change.Plan = ledger.drawPlan(ledger.selectStudy(0))
-		change.Settings = ledger.drawPolicyValues(ledger.selectStudy(0).SubstituteStudy(
-			&membership.Study{Terms: &membership.Terms{Plan: *change.Plan}}))
-		change.Configuration = ledger.drawConfiguration()
-		return change
-	case choice < 36:
-		return ledger.drawQuery(id)
-	case choice < 48:
+	case 1:
+		return ledger.drawStudy()
+	case 2:
+		return ledger.drawQuery(ledger.drawActiveStudyID())
+	case 3:
 		change = governance.Change{Kind: governance.SetSettings, Settings: ledger.drawPolicyValues(view)}
-	case choice < 57:
+	case 4:
 		change = governance.Change{Kind: governance.SetSettings, Settings: ledger.drawSettings()}
-	case choice < 62:
+	case 5:
 		change = governance.Change{Kind: governance.SetConfiguration, Settings: ledger.drawConfiguration()}
-	case choice < 66:
+	case 6:
 		change = ledger.drawModelChange()
-	case choice < 75:
+	case 7:
 		target := ledger.drawModelReference(id)
 		change = governance.NewRollbackChange(target, cmp.Or(ledger.manifests[target.Manifest], &view.Manifest),
 			view.Settings.GetOptimizer())
-		if ledger.drawChance(40) {
+		if ledger.drawChance(30) || view.Settings.IsDifferential() {
 			maps.Copy(change.Settings,
 				drawElement(ledger, ledger.drawSettings(), map[string]string{"round_rho": "0.125"}))
 		}
-	case choice < 79:
+	case 8:
 		change = governance.Change{Kind: governance.SetTerms, Plan: ledger.drawPlan(ledger.selectStudy(0))}
 		change.Plan.Name = view.GetName()
-	case choice < 82:
+	case 9:
 		change = governance.Change{Kind: governance.PinModel, Model: ledger.drawModelReference(id).Model}
 		if len(view.PinnedModels) > 0 {
 			change = governance.Change{Kind: governance.UnpinModel, Model: view.PinnedModels[0]}
 		}
-	case choice < 88:
+	case 10:
 		change.Kind = drawElement(ledger, governance.PauseTraining, governance.ResumeTraining,
 			governance.ResumeTraining)
-	case view.IsEnded || ledger.drawChance(20):
-		change.Kind = governance.DeleteStudy
 	default:
 		change.Kind = governance.EndStudy
+		if view.IsEnded || ledger.drawChance(20) {
+			change.Kind = governance.DeleteStudy
+		}
 	}
 	change.Study = id
 	return change
 }
 
+func (ledger *randomLedger) drawStudy() governance.Change {
+	change := ledger.drawModelChange()
+	change.Kind = governance.CreateStudy
+	change.Plan = ledger.drawPlan(ledger.selectStudy(0))
+	change.Settings = ledger.drawPolicyValues(ledger.selectStudy(0).SubstituteStudy(
+		&membership.Study{Terms: &membership.Terms{Plan: *change.Plan}}))
+	if change.Settings["privacy"] == "" && ledger.drawChance(90) {
+		change.Settings = ledger.drawBudgetValues()
+	}
+	change.Configuration = drawElement(ledger, nil, ledger.drawConfiguration())
+	return change
+}
+
 func (ledger *randomLedger) drawConsortiumChange() governance.Change {
 	name := ledger.drawHospitalName()
-	kind := drawElement(ledger, governance.AddHospital, governance.AddMember, governance.AddMember,
-		governance.PromoteMember, governance.ReplaceKey, governance.ReplaceKey, governance.RemoveHospital,
-		governance.SuspendHospital, governance.ResumeHospital, governance.ResumeHospital, governance.HaltLedger, "")
+	kind := []governance.Kind{
+		governance.AddHospital, governance.AddMember, governance.PromoteMember, governance.ReplaceKey,
+		governance.RemoveHospital, governance.SuspendHospital, governance.ResumeHospital, governance.HaltLedger, "",
+	}[ledger.drawCase("kind", 2, 6, 2, 3, 4, 1, 3, 1, 2)]
 	index := membership.FindHospital(ledger.Membership.Hospitals, name)
 	switch kind {
 	case governance.AddHospital, governance.AddMember, governance.PromoteMember, governance.ReplaceKey:
@@ -109,8 +115,11 @@ func (ledger *randomLedger) drawConsortiumChange() governance.Change {
 
 // drawModelChange has few values, so that several studies and rounds share a digest, also under two manifests.
 func (ledger *randomLedger) drawModelChange() governance.Change {
-	manifest, _ := model.NewFlatModel(drawElement(ledger, 8, 8, 16))
-	change := governance.NewModelChange(manifest, []byte{drawElement[byte](ledger, 1, 2, 3)})
+	manifest, file := model.NewFlatModel(drawElement(ledger, 8, 8, 16))
+	file[len(file)-1] = drawElement[byte](ledger, 1, 2, 3)
+	manifest.Tensors[0].RoundsTowardZero = ledger.drawChance(20)
+	change := governance.NewModelChange(manifest, file)
+	ledger.files[change.Model] = file
 	ledger.manifests[change.ManifestDigest] = manifest
 	return change
 }
@@ -136,15 +145,13 @@ func (ledger *randomLedger) drawSettings() map[string]string {
 
 func (ledger *randomLedger) drawPolicyValues(view *membership.Membership) map[string]string {
 	cohort := membership.ParseCohort(view.GetDefaultCohort())
-	return drawElement(ledger,
-		map[string]string{"privacy": "exact"},
-		map[string]string{"privacy": "exact", "mask_layer_count": "2"},
-		map[string]string{"privacy": "cohort", "norm_limit": "8"},
-		map[string]string{
-			"privacy": "cohort", "norm_limit": "8", "cohort": membership.FormatCohort(drawSubset(ledger, cohort, 90)),
-		},
-		map[string]string{"cohort": drawElement(ledger, "", membership.FormatCohort(cohort))},
-		ledger.drawBudgetValues(), ledger.drawBudgetValues())
+	return []map[string]string{
+		{"privacy": "exact", "mask_layer_count": drawElement(ledger, "1", "2")},
+		{"privacy": "cohort", "norm_limit": "8"},
+		{"privacy": "cohort", "norm_limit": "8", "cohort": membership.FormatCohort(drawSubset(ledger, cohort, 90))},
+		{"cohort": drawElement(ledger, "", membership.FormatCohort(cohort))},
+		ledger.drawBudgetValues(),
+	}[ledger.drawCase("policy", 2, 2, 1, 1, 2)]
 }
 
 func (ledger *randomLedger) drawBudgetValues() map[string]string {
@@ -159,26 +166,19 @@ func (ledger *randomLedger) drawConfiguration() map[string]string {
 	return map[string]string{drawElement(ledger, "rate", "rate", "epochs"): drawElement(ledger, "0.1", "0.5", "2", "")}
 }
 
-// drawPlan invites most participants of parent, or those of them without a workstation.
+// drawPlan invites most participants of parent.
 func (ledger *randomLedger) drawPlan(parent *membership.Membership) *membership.Plan {
 	ledger.counter++
+	faultLimit := ledger.Committee.GetThreshold() - 1
 	plan := &membership.Plan{
-		Name: fmt.Sprint("study-", ledger.counter), CollusionLimit: drawElement(ledger, 1, 1, 2),
+		Name: fmt.Sprint("study-", ledger.counter), CollusionLimit: drawElement(ledger, 1, faultLimit, faultLimit, 2),
 		RoundLimit: drawElement[uint64](ledger, 0, 0, 2, 5), QueryLimit: drawElement(ledger, 0, 2, 5),
 		Delegations: []membership.Delegation{{Key: "rate", Min: "0.1", Max: "0.5"}},
 	}
 	if ledger.drawChance(5) {
 		plan.Name = ledger.selectStudy(ledger.drawStudyID()).GetName()
 	}
-	hospitals := drawSubset(ledger, parent.ListParticipants(), 85)
-	samples := parent.SumEnrolledSamples()
-	unenrolled := slices.DeleteFunc(slices.Clone(parent.Hospitals), func(hospital membership.Hospital) bool {
-		return samples[hospital.Name] > 0
-	})
-	if len(unenrolled) >= 3 && ledger.drawChance(50) {
-		hospitals = unenrolled
-	}
-	for _, hospital := range hospitals {
+	for _, hospital := range drawSubset(ledger, parent.ListParticipants(), 85) {
 		plan.Participants = append(plan.Participants, hospital.Name)
 	}
 	plan.Lead = drawElement(ledger, plan.Participants...)

@@ -14,6 +14,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/durable"
+	"tavora.example/fedledger/internal/round"
 )
 
 var (
@@ -56,11 +57,46 @@ func requireValidEntries(t *testing.T, ledger *randomLedger) {
 					joinLines(ledger.log.entries[max(0, index-20):index+1]))
 			}
 		}
+		if snapshot := ledger.snapshots[index]; snapshot != nil {
+			requireEqualState(t, plain.state, snapshot)
+			requireEqualState(t, cached.state, snapshot)
+		}
 		requireSuccess(t, encoder.Encode(cached.state.prepareForCache()))
 		cached.state = newLedgerState(genesis)
 		requireSuccess(t, decoder.Decode(cached.state))
 		requireSuccess(t, cached.state.restoreInvestigations())
 		inherited.state.markInherited(genesis.parsed.Version)
+	}
+}
+
+// requireEqualState finds a difference from the ledger before it causes a rejection, and one that excuses a forgery.
+func requireEqualState(t *testing.T, state *ledgerState, snapshot *round.Snapshot) {
+	for _, view := range snapshot.ListStudies() {
+		members := view.Membership
+		study := state.Studies[members.GetID()]
+		policy := members.Settings.GetPolicy()
+		actual := []any{
+			study.checkTerms(), study.getPolicy(), study.Settings.GetBudget(study.Accountant.SpentRho), study.Model,
+			study.IsPaused, study.IsPausedByLead, study.IsEnded, study.ReleaseCount, study.Task,
+			uint64(study.Accountant.UncoveredReleaseCount),
+			*state.getFailureFlag(members.GetID()), fmt.Sprint(study.Configuration),
+		}
+		expected := []any{
+			nil, policy, members.Settings.GetBudget(view.SpentRho), view.Model,
+			members.IsPaused, members.IsPausedByLead, members.IsEnded, view.ReleaseCount, view.Task.Number,
+			view.NoiselessReleaseCount,
+			view.IsAfterFailure, fmt.Sprint(members.Configuration),
+		}
+		for _, hospital := range members.Hospitals {
+			name := hospital.Name
+			actual = append(actual, study.Acceptances.Get(name, policy).Policy,
+				members.GetID() == 0 || state.hasJoined(study, name))
+			expected = append(expected, members.Acceptances.Get(name, policy).Policy, members.HasJoined(name))
+		}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("in round %d the auditor has for study %d\n%+v, expected\n%+v",
+				snapshot.Domain.Round, members.GetID(), actual, expected)
+		}
 	}
 }
 
@@ -70,6 +106,8 @@ func requireEqualStatements(t *testing.T, ledger *randomLedger) {
 	genesis := ledger.log.genesis
 	plain := ledger.log.writeDirectory(t)
 	_, err := Verify(t.Context(), genesis, plain)
+	requireSuccess(t, err)
+	_, err = TraceLineage(t.Context(), genesis, plain, ledger.firstModel)
 	requireSuccess(t, err)
 	statement, err := ComputeStatement(t.Context(), genesis, plain, Period{})
 	requireSuccess(t, err)

@@ -43,12 +43,18 @@ type randomLedger struct {
 	// keyNames holds the argument of deriveKey for each key.
 	keyNames   map[identity.PublicKey]string
 	manifests  map[wire.Digest]*model.Manifest
+	files      map[wire.Digest][]byte
+	firstModel []byte
 	unixMillis int64
+	// weightFactors holds this history's factor for each case of each choice, so that histories differ in kind.
+	weightFactors map[string][]int
 	// counter makes nonces, keys and names unique.
 	counter int
 	// signedActions holds all submitted actions, and seenModels all that were ever retained.
 	signedActions []signedAction
 	seenModels    []modelKey
+	// snapshots holds that of each round, by the index of its opening.
+	snapshots map[int]*round.Snapshot
 	// samples holds the credit of the ended rounds by hospital, and roundSamples that of the open round.
 	samples, roundSamples map[string]uint64
 }
@@ -62,7 +68,8 @@ func newRandomLedger(t *testing.T, seed uint64) *randomLedger {
 	ledger := &randomLedger{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), keyNames: map[identity.PublicKey]string{},
 		manifests: map[wire.Digest]*model.Manifest{}, samples: map[string]uint64{}, roundSamples: map[string]uint64{},
-		unixMillis: testStartTime.UnixMilli(),
+		unixMillis: testStartTime.UnixMilli(), weightFactors: map[string][]int{}, files: map[wire.Digest][]byte{},
+		snapshots: map[int]*round.Snapshot{},
 	}
 	genesis := ledger.drawGenesis()
 	snapshot, entry := round.NewGenesisSnapshot(genesis)
@@ -75,6 +82,7 @@ func newRandomLedger(t *testing.T, seed uint64) *randomLedger {
 
 func (ledger *randomLedger) drawGenesis() *membership.Genesis {
 	change := ledger.drawModelChange()
+	ledger.firstModel = ledger.files[change.Model]
 	members := membership.Membership{Study: membership.NewStudy(change.Manifest)}
 	members.Settings.RoundPeriod = 0
 	members.Settings.InvestigationInterval = 2
@@ -83,7 +91,7 @@ func (ledger *randomLedger) drawGenesis() *membership.Genesis {
 	for index := range validatorCount + ledger.random.IntN(3) {
 		hospital := ledger.newHospital(getHospitalName(index), getHospitalName(index), index >= validatorCount)
 		members.Hospitals = append(members.Hospitals, hospital)
-		for offset := range drawElement(ledger, 0, 1, 1, 1, 2, 2, 2, 2) {
+		for offset := range ledger.drawCase("workstations", 2, 2, 3) {
 			name := fmt.Sprint(hospital.Name, "-", offset)
 			members.Workstations = append(members.Workstations, membership.Workstation{
 				Name: name, Hospital: hospital.Name, Key: ledger.registerKey(name), MaxSampleCount: testSampleCount,
@@ -140,6 +148,7 @@ func (ledger *randomLedger) openRound(snapshot *round.Snapshot) {
 	}
 	ledger.State = state
 	log := ledger.log
+	ledger.snapshots[len(log.entries)] = snapshot
 	log.entries = append(log.entries, entry)
 	if snapshot.StartsEpoch() {
 		log.proveEpoch(int64(len(log.entries) - 2))
@@ -239,9 +248,15 @@ func (ledger *randomLedger) submitAction(hospital int, action governance.Action)
 func (ledger *randomLedger) advancePhase() {
 	ledger.unixMillis += drawElement(ledger, time.Second, time.Second, time.Minute, time.Hour).Milliseconds()
 	if ledger.drawChance(2) {
-		ledger.unixMillis += (8 * 24 * time.Hour).Milliseconds()
+		ledger.unixMillis += drawElement(ledger, 8*24*time.Hour, 8*24*time.Hour, -time.Hour).Milliseconds()
 	}
 	switch {
+	case ledger.drawChance(5):
+		// A single validator may send any notice.
+		kind := drawElement(ledger, protocol.PayloadFailureNotice, protocol.PayloadIdleNotice,
+			protocol.PayloadEarlyNotice)
+		ledger.executeBlock(ledger.newPayload(len(ledger.Committee.Keys)-1, kind,
+			protocol.Notice{AwaitedStudies: []membership.StudyID{ledger.drawStudyID()}}))
 	case ledger.Investigation.IsOpen():
 		ledger.endInvestigation()
 	case ledger.Snapshot.IsHalted, ledger.Phase == protocol.PhaseCheckIn && ledger.drawChance(15):
@@ -291,15 +306,18 @@ func (ledger *randomLedger) checkInWorkstations() {
 
 func (ledger *randomLedger) closeUploads() {
 	dropoutPercent := drawElement(ledger, 0, 0, 0, 20)
+	isClipped := ledger.Study.Settings.HasAdaptiveLimits() && ledger.drawChance(20)
 	for _, member := range ledger.Roster.Members {
-		if !ledger.drawChance(dropoutPercent) {
-			ledger.creditWorkstation(member.Hospital, member.Workstation)
+		if _, isCredited := ledger.FindCredit(member.Workstation); !isCredited && !ledger.drawChance(dropoutPercent) {
+			ledger.creditWorkstation(member.Hospital, member.Workstation, isClipped)
 		}
 	}
-	ledger.sendNotices(protocol.PayloadDropoutNotice)
+	if ledger.drawChance(80) {
+		ledger.sendNotices(protocol.PayloadDropoutNotice)
+	}
 }
 
-func (ledger *randomLedger) creditWorkstation(hospital identity.HospitalIndex, id uint32) {
+func (ledger *randomLedger) creditWorkstation(hospital identity.HospitalIndex, id uint32, isClipped bool) {
 	manifest := protocol.BatchManifest{
 		Commitment: protocol.BatchCommitment{
 			Gateway: hospital.GetGateway(), Hospital: hospital, Members: []protocol.BatchMember{{Workstation: id}},
@@ -308,6 +326,14 @@ func (ledger *randomLedger) creditWorkstation(hospital identity.HospitalIndex, i
 	}
 	if head := ledger.GetHead(hospital.GetGateway(), hospital); head != nil {
 		manifest.Commitment.Parent = head.Digest
+	}
+	if ledger.Study.Settings.HasAdaptiveLimits() && ledger.drawChance(90) {
+		manifest.NormLevels = ledger.Study.Manifest.BuildNormLevels(func(int) model.NormLevel {
+			return model.UnitNormLevel + drawElement[model.NormLevel](ledger, 0, 8, 16) - 8
+		})
+	}
+	if isClipped {
+		manifest.ClippedMembers = protocol.Bitmap{1}
 	}
 	if ledger.Roster.HasTwoLayers() {
 		roster := ledger.Roster
@@ -320,7 +346,7 @@ func (ledger *randomLedger) creditWorkstation(hospital identity.HospitalIndex, i
 	workstation := &ledger.Membership.Workstations[id]
 	sampleCount := ledger.CheckIns[id].SampleCount
 	digest := protocol.ComputeEntryDigest(ledger.Domain, &auditlog.Contribution{
-		SampleCount: sampleCount, Study: ledger.Study.GetID(),
+		SampleCount: sampleCount, Study: ledger.Study.GetID(), IsClipped: isClipped,
 		BatchBinding: manifest.ComputeBinding(ledger.Domain, manifest.Commitment.ComputeChallenge(ledger.Domain), 0),
 	})
 	manifest.Countersignatures[0].Signature = ledger.getPrivateKey(workstation.Key).Sign(digest)
@@ -360,6 +386,23 @@ func (ledger *randomLedger) endInvestigation() {
 }
 
 func (ledger *randomLedger) drawChance(percent int) bool { return ledger.random.IntN(100) < percent }
+
+// drawCase returns an index into weights. Each history scales them once for each choice, so that some cases dominate.
+func (ledger *randomLedger) drawCase(choice string, weights ...int) int {
+	if ledger.weightFactors[choice] == nil {
+		for range weights {
+			ledger.weightFactors[choice] = append(ledger.weightFactors[choice], drawElement(ledger, 1, 8, 8, 8, 32))
+		}
+	}
+	var cumulativeWeights []int
+	total := 0
+	for index, weight := range weights {
+		total += weight * ledger.weightFactors[choice][index]
+		cumulativeWeights = append(cumulativeWeights, total)
+	}
+	index, _ := slices.BinarySearch(cumulativeWeights, 1+ledger.random.IntN(total))
+	return index
+}
 
 // drawElement returns the zero value if there is no element.
 func drawElement[T any](ledger *randomLedger, elements ...T) (element T) {

@@ -34,7 +34,7 @@ type Report struct {
 // StudyReport summarizes one study.
 type StudyReport struct {
 	Name string `json:"name"`
-	// ReleaseCount counts the published and the failed rounds.
+	// ReleaseCount counts the published and the failed rounds, and those whose close a quorum has lost.
 	ReleaseCount uint64 `json:"releases"`
 	IsEnded      bool   `json:"ended"`
 	// Privacy is nil if no round had differential privacy.

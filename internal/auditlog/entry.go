@@ -196,6 +196,9 @@ func (result *RoundResult) AddContribution(entry *Contribution) {
 	}
 }
 
+// AbortReasonClosureLost is that of the only aborted rounds that count as a release.
+const AbortReasonClosureLost = "more than f validators may have released shares of this round before a loss of data"
+
 // IsSkipped reports a published aggregate that failed the norm test.
 func (result *RoundResult) IsSkipped() bool { return result.NormBudget != 0 && !result.IsModelApplied }
 
