@@ -60,5 +60,5 @@ A schedule with studies and 4 validators takes about 2 core-seconds. A study con
 ## Not simulated
 
 - The loops of package `workstation` and of the agent. The simulated client sends the same requests, with package `submission`.
-- Deleted studies, a quorum's change of a study's model or policy, and training times above 8 s.
+- Deleted studies, a quorum's change of a study's model or policy ([added later](simulating-changes-of-studies.md)), and training times above 8 s.
 - A restore that loses a study's creation or a query's release. The restored ledger would admit an exact query that overlaps the lost one.

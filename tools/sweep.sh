@@ -32,7 +32,8 @@ readonly short_parts='
 readonly feature_parts='
 	1     2    --validators 7 --studies
 	1     4    --validators 5 --studies
-	6     4    --validators 4 --studies
+	4     4    --validators 4 --studies
+	2     4    --validators 4 --study-changes
 	1     2    --validators 4 --studies --max-training-time 3h
 	2     4    --validators 4 --studies --links
 	2     4    --validators 4 --studies --relays --packed

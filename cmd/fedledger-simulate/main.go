@@ -37,6 +37,7 @@ type options struct {
 	isPacked             bool
 	hasStudies           bool
 	maxTrainingTime      time.Duration
+	hasStudyChanges      bool
 	policyCase           string
 	profilePath          string
 }
@@ -84,6 +85,8 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&selected.hasStudies, "studies", false, "add two to four studies or queries, with joins and leaves")
 	flags.DurationVar(&selected.maxTrainingTime, "max-training-time", 0,
 		"with --studies, draw training times from one minute to this `duration`, and check the stated deadlines")
+	flags.BoolVar(&selected.hasStudyChanges, "study-changes", false,
+		"add studies whose model or policy a quorum changes or that it deletes, and a halt")
 	flags.StringVar(&selected.policyCase, "policy", "", fmt.Sprint("add one of the cases ", simulation.PolicyCases))
 	flags.StringVar(&selected.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	cli.RequireDecimalFlags(command)
@@ -140,11 +143,14 @@ func (selected *options) generateSchedule(seed uint64, validatorCount int) *simu
 	} else if selected.hasRelays {
 		schedule.UseRelays()
 	}
-	if selected.hasStudies {
+	if selected.hasStudies || selected.hasStudyChanges {
 		schedule.DrawStudies()
 	}
 	if selected.hasStudies && selected.maxTrainingTime > 0 {
 		schedule.DrawLongTrainingTimes(selected.maxTrainingTime)
+	}
+	if selected.hasStudyChanges {
+		schedule.DrawStudyChanges()
 	}
 	if selected.policyCase != "" {
 		schedule.DrawPolicy(simulation.PolicyCase(selected.policyCase))

@@ -102,6 +102,13 @@ func (actor *actor) auditValidator(target *validator) bool {
 		actor.genesis, actor.history.entries[:head.Size], response.Checkpoint, opened.client.trust.ListEpochProofs(),
 	}
 	for _, study := range actor.history.studies[1:] {
+		if study.isDeleted {
+			if actor.history.hasDeletedFiles(target, study) {
+				actor.printTrace("validator %d holds a file of the deleted %s", target.index, study.Name)
+				return false
+			}
+			continue
+		}
 		// The operator may not have joined, so it cannot ask.
 		for _, digest := range study.listRetainedArtifacts() {
 			if !bytes.Equal(artifact.Load(target.disk, digest), actor.history.artifacts[digest]) {

@@ -151,7 +151,7 @@ func (history *history) checkBudget(round *roundHistory, budget *differential.Bu
 	if !round.study.settings.IsDifferential() {
 		return
 	}
-	expected := roundRho * differential.Decimal(round.study.countReleases())
+	expected := roundRho * differential.Decimal(round.study.countNoisyReleases())
 	if budget == nil || budget.SpentRho != expected || budget.SpentRho > budget.MaxRho {
 		history.world.fail("round %d has the budget %+v, expected spent_rho=%v within max_rho",
 			round.opening.Round, budget, expected)

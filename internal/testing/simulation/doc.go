@@ -27,6 +27,9 @@
 // workstations, and leave during rounds. A faulty lead changes its study incessantly and tries to exceed its terms.
 // Workstations and light gateways ask for the data of studies that they have not joined.
 //
+// With DrawStudyChanges, a quorum also replaces or rolls back their models, changes their policies, deletes them, and
+// halts the ledger. Hospitals ask to join studies that have ended or are deleted.
+//
 // A timed fault starts a random delay after a phase or an epoch begins. Faulty validators never become honest.
 // Workstations run the product's failover, in most schedules with shorter timeouts so that gateways race.
 //
@@ -53,6 +56,8 @@
 //     while enough hospitals have joined and nothing stops it, and a task has at most one roster.
 //   - A study is credited or read: The hospital has joined the current terms with that workstation.
 //   - A lead's change is applied: It is within the terms. Exact queries have identical or disjoint cohorts.
+//   - A study's terms are logged: Their version counts the applied changes, and t is at most f. A deleted study's files
+//     leave every honest validator. A halted round logs nothing until a quorum ends it.
 //   - A workstation gets a receipt: It verifies, is in the log, and equals that of any retry.
 //   - Each second: The stores and the event rate are bounded. While no timed fault is active, no phase lasts over 60
 //     s.

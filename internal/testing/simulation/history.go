@@ -42,14 +42,13 @@ type history struct {
 	// acceptedPolicies holds the logged acceptances by hospital, and signedAcceptances all that operators have made.
 	acceptedPolicies  map[string]membership.Policy
 	signedAcceptances []membership.Acceptance
-	// proposedKinds is indexed by proposal ID.
-	proposedKinds map[uint64]governance.Kind
-}
-
-// proposalEntry is the part of an auditlog.Proposal that the history reads.
-type proposalEntry struct {
-	Proposal uint64
-	Change   struct{ Kind governance.Kind }
+	// proposedChanges is indexed by proposal ID.
+	proposedChanges map[uint64]*governance.Change
+	// addedValidatorCount is negative after more removals than additions.
+	addedValidatorCount int
+	// haltedRound is 0 before the halt. haltVoters holds the validators whose operators have asked to end it.
+	haltedRound uint64
+	haltVoters  map[*validator]bool
 }
 
 type plainUpdate struct {
@@ -117,7 +116,8 @@ func newHistory(world *world) history {
 		studies:          []*studyHistory{founding},
 		artifactStudies:  map[wire.Digest][]*studyHistory{founding.model: {founding}},
 		world:            world,
-		proposedKinds:    map[uint64]governance.Kind{},
+		proposedChanges:  map[uint64]*governance.Change{},
+		haltVoters:       map[*validator]bool{},
 		acceptedPolicies: map[string]membership.Policy{},
 		committees:       []*identity.Committee{world.genesis.GetCommittee()},
 		updates:          map[wire.Digest]plainUpdate{},
@@ -154,6 +154,9 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 			source.index, entry, index, len(history.entries), len(history.rounds))
 	}
 	history.entries = append(history.entries, entry)
+	if len(history.rounds) > 0 {
+		history.checkHaltedEntry(header.Type)
+	}
 	switch header.Type {
 	case auditlog.TypeRoster:
 		history.getCurrentRound().roster = parseEntry[auditlog.Roster](entry)
@@ -165,8 +168,8 @@ func (history *history) recordEntry(source *validator, index int64, entry []byte
 		history.checkResult(parseEntry[auditlog.RoundResult](entry))
 		history.checkPoisoning()
 	case auditlog.TypeProposal:
-		proposal := parseEntry[proposalEntry](entry)
-		history.proposedKinds[proposal.Proposal] = proposal.Change.Kind
+		proposal := parseEntry[auditlog.Proposal](entry)
+		history.proposedChanges[proposal.Proposal] = parseEntry[governance.Change](proposal.Change)
 	case auditlog.TypeDecision:
 		history.recordDecision(parseEntry[auditlog.Decision](entry))
 	case auditlog.TypeAcceptance:

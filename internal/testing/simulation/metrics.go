@@ -94,9 +94,19 @@ func (history *history) findRollbackTarget() (target *auditlog.RoundResult) {
 	return nil
 }
 
-// recordDecision notes an applied rollback.
+// recordDecision notes an applied change.
 func (history *history) recordDecision(decision *auditlog.Decision) {
-	if history.proposedKinds[decision.Proposal] == governance.RollBack && decision.Outcome == auditlog.OutcomeApplied {
+	switch change := history.proposedChanges[decision.Proposal]; {
+	case decision.Outcome != auditlog.OutcomeApplied:
+	case change.Study != 0:
+		history.applyStudyVote(change, decision.Round)
+	case change.Kind == governance.HaltLedger:
+		history.haltedRound = decision.Round + 1
+	case change.Kind == governance.AddHospital:
+		history.addedValidatorCount++
+	case change.Kind == governance.RemoveHospital:
+		history.addedValidatorCount--
+	case change.Kind == governance.RollBack:
 		target := history.findRollbackTarget()
 		history.getCurrentRound().isRolledBack = true
 		history.studies[0].model = target.ModelDigest
@@ -138,7 +148,7 @@ func (validator *validator) selectRollbackAction(
 		return nil
 	}
 	for _, proposal := range overview.Proposals {
-		if proposal.Change.Kind != governance.RollBack {
+		if proposal.Change.Kind != governance.RollBack || proposal.Change.Study != 0 {
 			continue
 		}
 		if proposal.Outcome == "" && !slices.Contains(proposal.Approvers, validator.name) {

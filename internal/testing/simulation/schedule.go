@@ -49,6 +49,10 @@ type Schedule struct {
 	Studies []Study
 	// HasLongTrainingTimes is set by DrawLongTrainingTimes.
 	HasLongTrainingTimes bool
+	// HaltRound, unless 0, is the round from which a quorum halts a ledger with studies. Its operators end the halt
+	// within HaltTime.
+	HaltRound uint64
+	HaltTime  time.Duration
 	// BurstDistribution, if not empty, is that of each burst of the coalition, whose plans then have full intensity.
 	BurstDistribution Distribution
 	// ShareKeyLifetime is that of core.Config.

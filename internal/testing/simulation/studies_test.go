@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/simulation"
 )
@@ -11,6 +12,41 @@ import (
 func TestStudiesUnderGeneratedFaults(t *testing.T) {
 	sweepSchedules(t, 3, (*simulation.Schedule).DrawStudies,
 		"studies: created", "studies: joins", "studies: probes refused", "studies: promised credits")
+}
+
+func TestChangedAndDeletedStudiesUnderGeneratedFaults(t *testing.T) {
+	sweepSchedules(t, 4, func(schedule *simulation.Schedule) {
+		schedule.DrawStudies()
+		schedule.DrawStudyChanges()
+	}, "halts", "studies: deleted", "studies: attempts to join ended or deleted studies")
+}
+
+// No machine is faulty, so each vote is applied whatever the product's timing.
+func TestEachVoteOnAStudyBesideARemovalAndAHalt(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.NewSchedule(1, 7)
+	schedule.AddChange(governance.ReplaceKey, 5)
+	schedule.AddChange(governance.ReplaceKey, 4)
+	schedule.AddChange(governance.RemoveHospital, 6)
+	schedule.HaltRound = 6
+	schedule.HaltTime = 5 * time.Second
+	schedule.Studies = []simulation.Study{{
+		Name: "changed", Privacy: membership.PrivacyExact, Participants: []int{0, 1, 2, 3}, CollusionLimit: 2,
+		ParameterCount: 3, BudgetRoundCount: 3, IsDeleted: true,
+		Votes: []governance.Kind{governance.SetModel, governance.RollBack, governance.SetSettings},
+	}}
+	result := runSchedule(t, schedule)
+	for _, incident := range []string{
+		"halts", "studies: votes: set_model", "studies: votes: roll_back", "studies: votes: set_settings",
+		"studies: lowered collusion limits", "studies: deleted",
+	} {
+		if result.Counts[incident] == 0 {
+			t.Errorf("count of %q is 0, expected more", incident)
+		}
+	}
+	if _, err := result.Log.ComputeStatement(); err != nil {
+		t.Error(err)
+	}
 }
 
 // No machine is faulty, so each kind of study gets its rounds whatever the product's timing. The member joins only one.

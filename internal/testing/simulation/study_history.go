@@ -40,6 +40,13 @@ type studyHistory struct {
 	configuration     map[string]string
 	queryCount        int
 	isPaused, isEnded bool
+	// firstModel and firstManifest are those of the study's creation.
+	firstModel    governance.ModelReference
+	firstManifest *model.Manifest
+	// voteCount counts the applied elements of Votes. revisionCount counts the changes that need new terms.
+	voteCount                                                  int
+	revisionCount                                              uint64
+	hasNextTerms, isEndApproved, isDeletionApproved, isDeleted bool
 }
 
 type appliedModel struct {
@@ -65,6 +72,15 @@ func (study *studyHistory) listCohort() []string {
 func (study *studyHistory) countReleases() (count uint64) {
 	for _, round := range study.rounds {
 		if round.hasReleasedShares {
+			count++
+		}
+	}
+	return count
+}
+
+func (study *studyHistory) countNoisyReleases() (count uint64) {
+	for _, round := range study.rounds {
+		if round.hasReleasedShares && round.opening.Budget != nil {
 			count++
 		}
 	}
@@ -153,19 +169,26 @@ func (history *history) findPlannedStudy(name string) *studyHistory {
 // recordStudy follows the creation of a study, its new terms and its end.
 func (history *history) recordStudy(entry *auditlog.Study) {
 	world := history.world
+	if entry.IsDeleted {
+		history.recordDeletion(entry)
+		return
+	}
 	study := history.findPlannedStudy(entry.Terms.Name)
+	if !entry.IsEnded {
+		history.lowerCollusionLimit(study)
+	}
+	if entry.Terms.Version != 1+study.revisionCount || entry.Terms.CollusionLimit != study.CollusionLimit {
+		world.fail("no quorum has approved the terms %+v", entry.Terms)
+	}
 	switch {
 	case study.terms == nil:
 		history.startStudy(study, entry)
 	case entry.TermsDigest != study.termsDigest:
-		if entry.Terms.Version != 2 || len(study.NextParticipants) == 0 {
-			world.fail("no quorum has approved the terms %+v", entry.Terms)
-		}
 		study.servedCount = min(study.servedCount, minServedCount-1)
 		world.count("studies: changed terms")
 	}
 	isComplete := study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit || study.isQueryPaid()
-	if entry.IsEnded && !isComplete && !study.IsIdle {
+	if entry.IsEnded && !isComplete && !study.isEndApproved {
 		world.fail("%s ends after %d of %d releases", study.Name, study.countReleases(), study.RoundLimit)
 	}
 	study.terms = entry.Terms
@@ -177,6 +200,8 @@ func (history *history) startStudy(study *studyHistory, entry *auditlog.Study) {
 	world, terms := history.world, entry.Terms
 	study.id = membership.StudyID(len(history.studies))
 	study.model = wire.HashBytes(study.initialModel)
+	study.firstManifest = study.manifest
+	study.firstModel = governance.ModelReference{Round: entry.Round, Model: study.model, Manifest: terms.Manifest}
 	if entry.Study != study.id || entry.ModelDigest != study.model ||
 		history.isBoundElsewhere(terms.Plan, terms.Participants...) {
 		world.fail("the study is %+v with %+v, expected ID %d, model %v and no overlap with an exact query",
@@ -308,6 +333,9 @@ func (history *history) checkStudyOpening(round *roundHistory) {
 		opening.TermsDigest != study.termsDigest || opening.Task != study.taskNumber {
 		world.fail("round %d should have previous round %d, model %v, terms %v and task %d, but has the opening %+v",
 			opening.Round, previousRound, study.model, study.termsDigest, study.taskNumber, opening)
+	}
+	if study.isDeleted || study.id != 0 && study.CollusionLimit > history.getNextFaultLimit() {
+		world.fail("round %d is of %s, which is deleted or has a collusion limit above f", opening.Round, study.Name)
 	}
 	if study.id != 0 && (opening.Task == 0 || !maps.Equal(opening.Configuration, study.taskConfiguration)) {
 		world.fail("round %d has task %d with the configuration %v, expected one with %v",

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/protocol"
@@ -10,6 +11,9 @@ import (
 )
 
 // This file checks that nothing of a study reaches a workstation or a member that has not joined it.
+
+// endedStudyCacheTime is the allowance of docs/guarantees.md.
+const endedStudyCacheTime = 10 * time.Second
 
 // mayInclude reports whether any terms of the study name the hospital of home.
 func (study *studyHistory) mayInclude(home *validator) bool {
@@ -72,6 +76,7 @@ func (world *world) drawArtifact(study *studyHistory) wire.Digest {
 func (connection *connection) probeStudy(study *studyHistory, name string) {
 	history, random := &connection.history, connection.random
 	firstRound := connection.process.node.GetStatus().Round
+	sentAt := connection.Elapsed
 	request := protocol.Request{
 		Operation: drawElement(random, protocol.GetArtifact, protocol.GetArtifact, protocol.GetTask,
 			protocol.GetOpening, protocol.GetRoster, protocol.ListModels),
@@ -94,6 +99,11 @@ func (connection *connection) probeStudy(study *studyHistory, name string) {
 		return
 	}
 	requireReader := func(shown *studyHistory, sinceRound uint64) {
+		// A light gateway keeps its answer about an ended study, whose consents only a deletion ends here.
+		for shown.isDeleted && connection.process.site != nil && sinceRound > 1 &&
+			history.rounds[sinceRound-1].openedAt > sentAt-endedStudyCacheTime {
+			sinceRound--
+		}
 		if !history.hasJoinedSince(shown, name, sinceRound) {
 			connection.fail("gateway %d answers the request %+v of %s with data of %s, which it has not joined",
 				connection.process.index, request, name, shown.Name)

@@ -31,14 +31,22 @@ type studyOperator struct {
 func (validator *validator) runStudyOperator(actor *actor) {
 	operator := &studyOperator{actor: actor, machine: validator, isRestless: actor.random.IntN(3) == 0}
 	validator.runActions(actor, func(overview *governance.Overview) (*governance.Action, []byte) {
+		if vote := operator.selectHaltVote(); vote != nil {
+			return vote, nil
+		}
 		change, body := actor.findStudyChange()
 		// The pause precedes the studies, beside which it would fail a slow round.
 		if actor.schedule.HasLongTrainingTimes && len(actor.history.studies) == 1 && !overview.IsPaused {
 			change, body = &governance.Change{Kind: governance.PauseTraining}, nil
 		}
-		vote := validator.selectVote(overview, change,
-			governance.CreateStudy, governance.SetTerms, governance.EndStudy, governance.SetConfiguration,
-			governance.PauseTraining)
+		// Other operators vote on the model and the settings of study 0.
+		overview.Proposals = slices.DeleteFunc(slices.Clone(overview.Proposals), func(open governance.Proposal) bool {
+			kind := open.Change.Kind
+			return open.Change.Study == 0 && (kind == governance.RollBack || kind == governance.SetSettings)
+		})
+		vote := validator.selectVote(overview, change, governance.CreateStudy, governance.SetTerms, governance.EndStudy,
+			governance.SetConfiguration, governance.SetModel, governance.RollBack, governance.SetSettings,
+			governance.DeleteStudy, governance.HaltLedger, governance.PauseTraining)
 		if vote != nil && vote.Propose != nil {
 			return vote, body
 		}
@@ -69,6 +77,9 @@ func (operator *studyOperator) selectConsent(study *studyHistory) *membership.Co
 	current := operator.history.getCurrentRound()
 	consent, isDecided := operator.findConsent(study, machine.name)
 	switch {
+	case study.isEnded && operator.schedule.hasStudyDeletions() && random.IntN(16) == 0:
+		operator.count("studies: attempts to join ended or deleted studies")
+		return &membership.Consent{}
 	case study.isEnded || operator.Elapsed < operator.absentUntil:
 		return nil
 	case !slices.Contains(study.terms.Participants, machine.name):

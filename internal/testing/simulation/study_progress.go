@@ -107,7 +107,7 @@ func (history *history) checkTurn(opened *roundHistory) {
 		study.overtakers = append(study.overtakers, opened.study)
 	}
 	if trainingTime := time.Duration(opened.study.settings.TrainingTime); taskCount > 1 || trainingTime > 0 {
-		opened.hasDeadline = true
+		opened.hasDeadline = !history.isHalted()
 		opened.maxWait = max(minRemaining, trainingTime)
 	}
 	if history.lastStudyRound != 0 {
@@ -124,7 +124,7 @@ func (history *history) checkTurn(opened *roundHistory) {
 // checkTaskExists requires a task exactly while enough hospitals have joined, and nothing else stops the study.
 func (history *history) checkTaskExists(study *studyHistory, isJoined map[string]bool) {
 	world := history.world
-	if study.id == 0 {
+	if study.id == 0 || study.isDeleted {
 		return
 	}
 	joinedCount := 0
@@ -136,7 +136,8 @@ func (history *history) checkTaskExists(study *studyHistory, isJoined map[string
 			joinedCount++
 		}
 	}
-	isExhausted := study.Privacy == membership.PrivacyDifferential && study.countReleases() >= study.BudgetRoundCount
+	isExhausted := study.Privacy == membership.PrivacyDifferential &&
+		study.countNoisyReleases() >= study.BudgetRoundCount
 	isMissing := func(name string) bool { return !isJoined[name] }
 	isStopped := study.isEnded || study.isPaused || isExhausted || study.IsQuery && isUndecided ||
 		joinedCount < study.CollusionLimit+membership.MinSurvivorCount ||
@@ -157,12 +158,14 @@ func (history *history) findWaitingStudy() *studyHistory {
 	world := history.world
 	for index, study := range history.plannedStudies {
 		isWaiting := false
-		switch {
+		switch vote, _ := history.findStudyVote(study); {
+		case vote != nil || history.needsHalt():
+			isWaiting = true
 		case study.terms == nil:
 			isWaiting = index < len(world.schedule.Studies) &&
 				!history.isOverlappingQuery(world.newPlan(study, study.Participants))
 		case study.isEnded || study.servedCount >= minServedCount:
-			isWaiting = !study.isEnded && study.terms.Version == 1 && len(study.NextParticipants) > 0
+			isWaiting = !study.isEnded && !study.hasNextTerms && len(study.NextParticipants) > 0
 		case study.HasFaultyLead:
 			isWaiting = len(study.rounds) == 0 && len(history.rounds) < 2*minStudyRoundCount
 		default:

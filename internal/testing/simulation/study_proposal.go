@@ -27,20 +27,11 @@ const (
 func (world *world) addStudy(description Study) *studyHistory {
 	study := newStudyHistory(description)
 	consortium := &world.schedule.Settings
-	study.values = map[string]string{
-		"privacy": string(description.Privacy), "training_time": description.TrainingTime.String(),
-		"check_in_timeout": consortium.CheckInTimeout.String(), "submit_timeout": consortium.SubmitTimeout.String(),
-	}
-	switch description.Privacy {
-	case membership.PrivacyCohort:
-		study.values["norm_limit"] = "1"
-		study.values["cohort"] = membership.FormatCohort(world.listWorkstationNames(description.Participants))
-	case membership.PrivacyDifferential:
-		study.values["privacy_unit"] = string(differential.Patient)
-		study.values["clip_norm"] = "1"
-		study.values["round_rho"] = roundRho.String()
-		study.values["max_rho"] = (roundRho * differential.Decimal(description.BudgetRoundCount)).String()
-	}
+	cohort := membership.FormatCohort(world.listWorkstationNames(description.Participants))
+	study.values = study.newPolicyValues(description.Privacy, cohort)
+	study.values["training_time"] = description.TrainingTime.String()
+	study.values["check_in_timeout"] = consortium.CheckInTimeout.String()
+	study.values["submit_timeout"] = consortium.SubmitTimeout.String()
 	if consortium.InvestigationInterval == 1 {
 		study.values["mask_layer_count"] = "2"
 		study.values["investigation_interval"] = "1"
@@ -56,6 +47,21 @@ func (world *world) addStudy(description Study) *studyHistory {
 	study.settings = &settings
 	world.history.plannedStudies = append(world.history.plannedStudies, study)
 	return study
+}
+
+func (study *studyHistory) newPolicyValues(privacy membership.Privacy, cohort string) map[string]string {
+	values := map[string]string{"privacy": string(privacy)}
+	switch privacy {
+	case membership.PrivacyCohort:
+		values["norm_limit"] = "1"
+		values["cohort"] = cohort
+	case membership.PrivacyDifferential:
+		values["privacy_unit"] = string(differential.Patient)
+		values["clip_norm"] = "1"
+		values["round_rho"] = roundRho.String()
+		values["max_rho"] = (roundRho * differential.Decimal(study.BudgetRoundCount)).String()
+	}
+	return values
 }
 
 // createFiles gives the study a model and a trainer that no other has.
@@ -123,12 +129,20 @@ func (world *world) newStudyChange(study *studyHistory) governance.Change {
 // findStudyChange returns the next change that a quorum should approve, or nil, and the body of its upload.
 func (world *world) findStudyChange() (change *governance.Change, body []byte) {
 	history := &world.history
+	if history.needsHalt() {
+		return &governance.Change{Kind: governance.HaltLedger}, nil
+	}
 	for _, study := range history.plannedStudies[:len(world.schedule.Studies)] {
-		switch {
+		if study.terms == nil {
+			study.CollusionLimit = min(study.CollusionLimit, history.getNextFaultLimit())
+		}
+		switch vote, file := history.findStudyVote(study); {
+		case vote != nil:
+			return vote, file
 		case study.terms == nil && !history.isOverlappingQuery(world.newPlan(study, study.Participants)):
 			return new(world.newStudyChange(study)), slices.Concat(study.initialModel, study.trainer)
 		case study.terms == nil || study.isEnded:
-		case study.terms.Version == 1 && len(study.NextParticipants) > 0 && study.servedCount > 0:
+		case !study.hasNextTerms && len(study.NextParticipants) > 0 && study.servedCount > 0:
 			plan := world.newPlan(study, study.NextParticipants)
 			plan.QueryLimit++ // The participants may be the same.
 			return &governance.Change{Kind: governance.SetTerms, Study: study.id, Plan: &plan}, nil

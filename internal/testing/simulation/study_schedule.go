@@ -32,6 +32,11 @@ type Study struct {
 	HasFaultyLead bool
 	// NextParticipants, if not empty, replaces Participants by a vote after the study's first round.
 	NextParticipants []int
+	// Votes lists the further changes that a quorum applies, each after a round: governance.SetModel, RollBack or
+	// SetSettings.
+	Votes []governance.Kind
+	// IsDeleted lets a quorum end the study after those, and delete it.
+	IsDeleted bool
 }
 
 // DrawStudies adds two to four studies. It must follow all other changes of schedule, except for DrawPolicy.
