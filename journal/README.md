@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Simulating deletions, halts and changes of studies](simulating-changes-of-studies.md) | |
 | [Access and acceptances that outlast a decision](remaining-access.md) | |
 | [Measured error](measured-error.md) | |
 | [One due time for a task](task-due-time.md) | |
@@ -221,6 +222,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [`audit lineage` refused every model with a kept infinity](bug-lineage-refuses-a-kept-infinity.md) | |
+| [`model export --round` refused rounds that `model list` shows](bug-export-refuses-an-installed-model.md) | |
+| [The auditor did not count a round whose close a quorum had lost](bug-auditor-omits-a-lost-release.md) | |
 | [A metric with capped weights was printed as the mean by samples](bug-metric-hid-its-capped-weights.md) | |
 | [A metric's stated error was too small if a workstation omitted it](bug-metric-error-was-too-small.md) | |
 | [`run_trainer` interrupted the work after a study's last update](bug-work-after-send-was-interrupted.md) | |
