@@ -16,6 +16,8 @@ Letting the next round run as usual was rejected, because an approved pause or s
 
 The upgrade from protocols 1 to 4 is unchanged, and still uses the last agreed time. It cannot follow a halt.
 
-## Test
+A model's trial of this fix found that a halt which was approved, but had not begun, then halted the upgraded ledger. The upgrade now rejects it.
 
-`round.TestUpgradeLeavesApprovedProposalsToTheNextAgreedTime`
+## Tests
+
+`round.TestUpgradeLeavesApprovedProposalsToTheNextAgreedTime` and `round.TestUpgradeRejectsAHaltThatHasNotBegun`

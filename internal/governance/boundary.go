@@ -19,7 +19,7 @@ type Transition struct {
 	StartsEpoch bool
 	Departed    []auditlog.EpochValidator
 	// HasDeferredDeparture reports that an approved proposal stays open because of Boundary.DefersDepartures or
-	// Boundary.IsTimeStale.
+	// Boundary.IsUpgrade.
 	HasDeferredDeparture bool
 	// IsHalted reports that a HaltLedger is applied, so the next round is halted.
 	IsHalted bool
@@ -42,15 +42,15 @@ type Boundary struct {
 	AllowsSeveralReplacements bool
 	// DefersDepartures keeps open a proposal for a halt or by which a validator's key would leave, with all later ones.
 	DefersDepartures bool
-	// IsTimeStale keeps every approved proposal open, because it may have expired since UnixMillis.
-	IsTimeStale bool
+	// IsUpgrade keeps every approved proposal open, because it may have expired since UnixMillis, but rejects a halt.
+	IsUpgrade bool
 }
 
 // DeferDepartures sets Boundary.DefersDepartures. It precedes FinishRound.
 func (executor *Executor) DeferDepartures() { executor.defersDepartures = true }
 
-// RecordStaleTime sets Boundary.IsTimeStale. It precedes FinishRound.
-func (executor *Executor) RecordStaleTime() { executor.isTimeStale = true }
+// RecordUpgrade sets Boundary.IsUpgrade. It precedes FinishRound.
+func (executor *Executor) RecordUpgrade() { executor.isUpgrade = true }
 
 // FinishRound ends the round. Its arguments are those of Boundary.
 func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition {
@@ -58,7 +58,7 @@ func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition
 		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
 		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: executor.applyApprovedChange,
 		AllowsSeveralReplacements: executor.isProtocol3, DefersDepartures: executor.defersDepartures,
-		IsTimeStale: executor.isTimeStale,
+		IsUpgrade: executor.isUpgrade,
 	}
 	transition := boundary.ComputeTransition()
 	executor.applyLeadChanges(transition)
@@ -106,7 +106,10 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		case proposal.Outcome != "":
 		case boundary.UnixMillis >= proposal.ExpiresUnixMillis:
 			proposal.Outcome = auditlog.OutcomeExpired
-		case proposal.IsApproved(boundary.Current) && boundary.IsTimeStale:
+		case proposal.IsApproved(boundary.Current) && boundary.IsUpgrade && proposal.Change.Kind == HaltLedger:
+			proposal.Outcome = auditlog.OutcomeRejected
+			proposal.Reason = "the validators were upgraded before the halt began"
+		case proposal.IsApproved(boundary.Current) && boundary.IsUpgrade:
 			transition.HasDeferredDeparture = true
 			undecided = append(undecided, proposal)
 			continue

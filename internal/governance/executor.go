@@ -34,7 +34,7 @@ type Executor struct {
 	// defersDepartures is set by DeferDepartures.
 	defersDepartures bool
 	isHalted         bool
-	isTimeStale      bool
+	isUpgrade        bool
 }
 
 type outcomeKey struct {

@@ -134,3 +134,17 @@ func TestUpgradeLeavesApprovedProposalsToTheNextAgreedTime(t *testing.T) {
 		requireEqual(t, "the outcome", findLast[auditlog.Decision](ledger, "decision").Outcome, expected)
 	}
 }
+
+func TestUpgradeRejectsAHaltThatHasNotBegun(t *testing.T) {
+	ledger := newStudyLedger(t, 4, 0, 1)
+	snapshot := *ledger.Snapshot
+	snapshot.Version = 5
+	ledger.approveChange(0, governance.Change{Kind: governance.HaltLedger})
+	snapshot.Governance = ledger.Governance.GetState()
+	ledger.State, _ = round.Open(&snapshot)
+	upgrade := newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{})
+	entries, next := ledger.ExecuteBlock(&protocol.FinalizedBlock{Height: 1, Payloads: []*protocol.Payload{upgrade}})
+	requireEqual(t, "a halt or a proposal for one", next.IsHalted || len(next.Governance.Open) > 0, false)
+	ledger.entries = entries
+	requireText(t, "the reason", findLast[auditlog.Decision](ledger, "decision").Reason, "were upgraded")
+}
