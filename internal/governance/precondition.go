@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -68,4 +69,54 @@ func (change *Change) checkPreconditions(members *membership.Membership) error {
 		}
 	}
 	return nil
+}
+
+// AddPreconditions follows the upgrade to protocol 6. It gives each open proposal of a model or of settings the
+// preconditions that a command may have omitted, with the values in members.
+func (state *State) AddPreconditions(members *membership.Membership) {
+	state.Open = slices.Clone(state.Open)
+	for index := range state.Open {
+		proposal := &state.Open[index]
+		study := members.GetStudy(proposal.Change.Study)
+		if study == nil {
+			continue
+		}
+		current := study.Settings.ListValues()
+		current[PreconditionManifest] = wire.HashBytes(wire.Encode(&study.Manifest)).String()
+		for name, value := range proposal.Change.listCopyableValues() {
+			isOutdated := value != current[name] && state.hasLaterChange(proposal, name)
+			if !isOutdated && value != current[name] && name != PreconditionManifest {
+				continue // The proposer has chosen the value.
+			}
+			preconditions := NewPreconditions(study, name)
+			if isOutdated {
+				preconditions[name] = wire.Digest{}
+			}
+			maps.Copy(preconditions, proposal.Change.Preconditions)
+			proposal.Change.Preconditions = preconditions
+		}
+	}
+}
+
+// listCopyableValues returns those of change that a command fills in from the current ones, by precondition.
+func (change *Change) listCopyableValues() map[string]string {
+	values := map[string]string{}
+	if change.Kind == SetModel {
+		values[PreconditionManifest] = change.ManifestDigest.String()
+	}
+	for _, name := range []string{"privacy", "privacy_unit", "max_rho", "cohort"} {
+		if value, isSet := change.Settings[name]; isSet && change.Kind == SetSettings {
+			values[name] = value
+		}
+	}
+	return values
+}
+
+// hasLaterChange reports whether a proposal that was opened after earlier has set the value with name in its study.
+func (state *State) hasLaterChange(earlier *Proposal, name string) bool {
+	return slices.ContainsFunc(state.Closed, func(later Proposal) bool {
+		_, isSet := later.Change.listCopyableValues()[name]
+		return isSet && later.ID > earlier.ID && later.Change.Study == earlier.Change.Study &&
+			later.Outcome == auditlog.OutcomeApplied
+	})
 }

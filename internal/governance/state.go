@@ -65,6 +65,7 @@ func (motion *Motion) GetExpiry() time.Time { return time.UnixMilli(motion.Expir
 func (proposal *Proposal) ComputeDigest() wire.Digest {
 	motion := proposal.Motion
 	motion.Change.Manifest = nil
+	motion.Change.Preconditions = nil // An upgrade may add those, and they can only prevent the change.
 	// The zero domain suffices, because the signature of the approval's payload covers the ledger.
 	return wire.Domain{}.Hash("governance-proposal", proposal.ID, proposal.Proposer, motion)
 }

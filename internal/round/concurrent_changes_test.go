@@ -96,6 +96,45 @@ func TestProposalOfTermsFromProtocol5UndoesNoOtherOne(t *testing.T) {
 	}
 }
 
+func TestProposalOfSettingsOrAModelFromProtocol5UndoesNoOtherOne(t *testing.T) {
+	newBudget := func(roundCount int) governance.Change {
+		return governance.Change{Kind: governance.SetSettings, Study: 1, Settings: newDifferentialSettings(roundCount)}
+	}
+	newModel := func(parameterCount int) governance.Change {
+		change := governance.NewModelChange(model.NewFlatModel(parameterCount))
+		change.Study = 1
+		return change
+	}
+	configuration := governance.Change{Kind: governance.SetConfiguration, Study: 1, Settings: values{"epochs": "2"}}
+	for _, test := range []struct {
+		open, concurrent governance.Change
+		expected         string
+	}{
+		{newBudget(4), newBudget(2), `an earlier value of "max_rho"`},
+		{newModel(5), newModel(6), `an earlier value of "manifest"`},
+		{newBudget(8), configuration, ""},
+		{newModel(5), newBudget(2), ""},
+	} {
+		for _, isAppliedFirst := range []bool{false, true} {
+			ledger := newLungLedger(t, newDifferentialSettings(4))
+			id := ledger.requireOutcome(1, newProposal(test.open), "").Proposal
+			approval := governance.FindProposal(ledger.Governance.ListOpenProposals(), id).NewApproval()
+			if isAppliedFirst {
+				ledger.approveChange(0, test.concurrent)
+			}
+			ledger.endForChange()
+			ledger.upgradeFromProtocol5(func(*round.Snapshot) {})
+			if !isAppliedFirst {
+				ledger.applyChange(test.concurrent)
+			}
+			ledger.requireOutcome(0, *approval, "")
+			ledger.approveProposal(id)
+			ledger.endForChange()
+			ledger.requireLastReason(test.expected)
+		}
+	}
+}
+
 func TestRollbackSetsOnlyTheOptimizer(t *testing.T) {
 	ledger := newLungLedger(t, newDifferentialSettings(4))
 	for _, id := range []membership.StudyID{0, 1} {

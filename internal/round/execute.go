@@ -15,8 +15,7 @@ import (
 var errRecoveryOverdue = errors.New(
 	"the recovery phase timed out, and a validator reported lost shards or shares or the hospitals approved a pause")
 
-var errClosureLost = errors.New(
-	"more than f validators may have released shares of this round before a loss of data")
+var errClosureLost = errors.New(auditlog.AbortReasonClosureLost)
 
 // ExecuteBlock applies block and returns the entries that it appends to the log. If the block ends the round,
 // next is the state from which Open starts the following one, and state no longer changes.

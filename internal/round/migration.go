@@ -46,6 +46,9 @@ func (state *State) migrateBlock(block *protocol.FinalizedBlock) (entries [][]by
 		next.Membership.Settings.UpgradeRemoteBatchLimit()
 		next.Membership.UpgradePrivacy(&state.Study.Settings)
 	}
+	if next != nil && !next.IsBeforeProtocol6() {
+		next.Governance.AddPreconditions(&next.Membership)
+	}
 	return entries, next
 }
 
