@@ -17,7 +17,10 @@ It follows `Subset`, `ConcatDataset` and `StackDataset` to their rows, and compa
 
 Dropout was the same kind of fault: with a known seed, one more patient shifts the masks of all later ones. The steps now run with secret seeds, and the trainer's generators are restored afterwards.
 
-**Cost.** A list of batches, a generator, an `IterableDataset` and a `collate_fn` are refused. What a map-style `Dataset` returns for an index defines the patient, so it cannot be checked, and nor can a loss that reads other patients.
+A second trial got 28 clip norms from workers with a seeded `generator`, and 20 from a `StackDataset` in which one distinct part hid the repeats of another. The call now iterates a copy of the loader whose workers have secret seeds,
+and no data may occur in two rows (`test_workers_have_secret_seeds`).
+
+**Cost.** Workers start in each round, also with `persistent_workers`. A list of batches, a generator, an `IterableDataset` and a `collate_fn` are refused. What a map-style `Dataset` returns for an index defines the patient, so it cannot be checked, and nor can a loss that reads other patients.
 
 **Tests.** `test_batches_that_exceed_the_sensitivity_are_refused`, `test_each_patient_moves_the_sum_of_an_accepted_loader_by_the_clip_norm` and
 `test_dropout_of_patients_does_not_follow_the_seed_of_the_trainer`. Three earlier tests passed lists of batches, and now pass the same rows in a `DataLoader`.

@@ -1,14 +1,17 @@
 """Accepts only the loaders that provably yield each patient once, in a row of its own."""
 
-from collections.abc import Hashable, Sequence
+import functools
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any
 
 import torch
 from torch.utils import data
 
+from fedledger._random import seed_generators
 
-def check_loader(batches: object) -> None:
-    """Refuse `batches` unless one patient changes only one of its rows.
+
+def create_checked_loader(batches: object) -> Iterable[Any]:
+    """Return a copy of `batches` whose workers have secret seeds, if one patient changes only one of its rows.
 
     The checks read types and indexes but no patient's values, so a refusal reveals none. They compare exact types,
     because a subclass can iterate in any way.
@@ -41,8 +44,25 @@ def check_loader(batches: object) -> None:
             f"batches has a {type(sampler).__name__} that can repeat or omit patients; expected each exactly once, as "
             "with shuffle=True, and a Subset to select patients"
         )
-    if len(set(row_keys)) != len(row_keys):
+    if len(set().union(*row_keys)) != sum(map(len, row_keys)):
         raise ValueError(f"batches has a {type(batches.dataset).__name__} that repeats a row; expected each once")
+    # Persistent workers, a generator or a worker_init_fn could give the rows' augmentations known seeds.
+    return data.DataLoader(
+        batches.dataset,
+        batch_sampler=batches.batch_sampler,
+        num_workers=batches.num_workers,
+        pin_memory=batches.pin_memory,
+        timeout=batches.timeout,
+        worker_init_fn=functools.partial(_start_worker, batches.worker_init_fn),
+        multiprocessing_context=batches.multiprocessing_context,
+        prefetch_factor=batches.prefetch_factor,
+    )
+
+
+def _start_worker(worker_init_fn: Callable[[int], None] | None, worker_index: int) -> None:
+    if worker_init_fn is not None:
+        worker_init_fn(worker_index)
+    seed_generators()
 
 
 def _has_fixed_indexes(sampler: object) -> bool:
@@ -53,8 +73,8 @@ def _has_fixed_indexes(sampler: object) -> bool:
     return type(sampler) in (data.SequentialSampler, data.SubsetRandomSampler, list, tuple, range)
 
 
-def _list_row_keys(dataset: Any) -> Sequence[Hashable]:
-    """Return a key for each row of `dataset`. Two are equal if PyTorch's wrappers lead them to the same row."""
+def _list_row_keys(dataset: Any) -> Sequence[set[Hashable]]:
+    """Return the keys of each row of `dataset`. Two rows share one if PyTorch's wrappers lead them to the same data."""
     if isinstance(dataset, data.Subset):
         row_keys = _list_row_keys(dataset.dataset)
         return [row_keys[int(index)] for index in dataset.indices]
@@ -62,17 +82,24 @@ def _list_row_keys(dataset: Any) -> Sequence[Hashable]:
         return [row_key for part in dataset.datasets for row_key in _list_row_keys(part)]
     if isinstance(dataset, data.StackDataset):
         parts = dataset.datasets.values() if isinstance(dataset.datasets, dict) else dataset.datasets
-        return list(zip(*map(_list_row_keys, parts), strict=True))
-    if isinstance(dataset, data.TensorDataset):
-        # Views of one tensor share their addresses. A constant label may be expanded, so all addresses must be equal.
-        addresses = [(tensor.data_ptr(), tensor.stride(0) * tensor.element_size()) for tensor in dataset.tensors]
-        return [tuple(start + index * stride for start, stride in addresses) for index in range(len(dataset))]
+        return [set().union(*keys) for keys in zip(*map(_list_row_keys, parts), strict=True)]
+    if isinstance(dataset, data.TensorDataset | torch.Tensor):
+        # Views of one tensor share their addresses. An expanded tensor beside others is a constant, such as a label.
+        tensors = [dataset] if isinstance(dataset, torch.Tensor) else dataset.tensors
+        layouts = [
+            (tensor.data_ptr(), tensor.stride(0) * tensor.element_size()) for tensor in tensors if tensor.numel()
+        ]
+        layouts = [layout for layout in layouts if layout[1] != 0] or layouts
+        return [{start + index * stride for start, stride in layouts} for index in range(len(dataset))]
     if isinstance(dataset, list | tuple):
-        return [_get_row_key(row) for row in dataset]
-    return [(id(dataset), index) for index in range(len(dataset))]
+        return [{_get_row_key(row) or (id(dataset), index)} for index, row in enumerate(dataset)]
+    return [{(id(dataset), index)} for index in range(len(dataset))]
 
 
-def _get_row_key(row: object) -> Hashable:
-    if isinstance(row, list | tuple) and all(isinstance(field, torch.Tensor) and field.numel() for field in row):
+def _get_row_key(row: object) -> Hashable | None:
+    """Return None for a row that is no tuple, because two patients may share the object of an equal label."""
+    if not isinstance(row, list | tuple):
+        return None
+    if all(isinstance(field, torch.Tensor) and field.numel() for field in row):
         return tuple(field.data_ptr() for field in row)
     return id(row)

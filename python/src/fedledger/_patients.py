@@ -31,9 +31,9 @@ def sum_patient_steps(
     """
     import torch
 
-    from fedledger._patient_loader import check_loader
+    from fedledger._patient_loader import create_checked_loader
 
-    check_loader(batches)
+    batches = create_checked_loader(batches)
     parameters = {name: value.detach() for name, value in network.named_parameters() if value.requires_grad}
     first_names = {id(value): name for name, value in network.named_parameters()}
     sources = {

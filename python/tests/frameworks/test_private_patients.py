@@ -134,6 +134,8 @@ class RepeatingSampler(SequentialSampler):
         (DataLoader(ConcatDataset([PATIENTS, Subset(PATIENTS, [0])])), "ConcatDataset that repeats"),
         (DataLoader(PATIENTS + TensorDataset(*PATIENTS[2:])), "ConcatDataset that repeats"),
         (DataLoader(StackDataset(Subset(PATIENTS, [0, 0]))), "StackDataset that repeats"),
+        (DataLoader(StackDataset(Subset(PATIENTS, [0, 0]), TensorDataset(torch.ones(2)))), "StackDataset that repeats"),
+        (DataLoader(StackDataset(PATIENTS, Subset(PATIENTS, [1, 2, 3, 0]))), "StackDataset that repeats"),
         (DataLoader([PATIENTS[0], PATIENTS[0]]), "list that repeats"),  # type: ignore[arg-type,unused-ignore]
         (DataLoader(PATIENTS, batch_size=2, drop_last=True), "drop_last=True"),
         (DataLoader(PATIENTS, batch_sampler=BatchSampler(range(4), 2, drop_last=True)), "drop_last=True"),
@@ -195,6 +197,23 @@ def test_patient_whose_loss_raises_counts_as_zero() -> None:
     torch.testing.assert_close(send_codes(0, 1, 99, 2, 3, 3, -7), send_codes(0, 1, 2, 3, 3))
     with pytest.raises(IndexError):
         send_codes(99, 98)
+
+
+class AugmentedDataset(TensorDataset):
+    def __getitem__(self, index: int) -> Any:
+        return (self.tensors[0][index] * torch.rand(100),)
+
+
+@pytest.mark.usefixtures("example")
+@pytest.mark.parametrize(
+    "create_options",
+    [lambda: {"generator": torch.Generator().manual_seed(0)}, lambda: {"worker_init_fn": torch.manual_seed}],
+)
+def test_workers_have_secret_seeds(create_options: Any) -> None:
+    network = torch.nn.Linear(100, 1)
+    fedledger.save_model(network.state_dict(), "model")
+    loaders = [DataLoader(AugmentedDataset(torch.ones(1, 100)), num_workers=1, **create_options()) for _ in range(2)]
+    assert not torch.equal(*(send_steps(network, lambda run, row: run(row).sum(), loader) for loader in loaders))
 
 
 def test_shuffled_batches_give_the_same_sum(example: Any) -> None:
