@@ -10,6 +10,11 @@ Found by two models' trials of the adapters.
 The others, and all of them around mods, still get secret seeds. Restoring all would have repeated the noise of an app without any seed, and merely keeping the sequence would have given `evaluate` and `fit` different splits.
 fedledger's rounding and noise never used the global generators.
 
+A second trial found two more forms. A module's `default_rng(42)` or `torch.Generator` advanced between messages, so generators in the variables of the app's modules are restored too. A seed above 1.5 billion
+counts as one from the clock, and is not. Importing again for each message was rejected on paper, because it repeats the loading of data and calls that a process may make only once.
+The class `Adapter` is created after the import, so it reads the seeds that PyTorch and NumPy record (`test_adapter_keeps_a_constant_seed_but_no_secret_one`).
+An NVFlare script's seed in an imported module applied only to its first run, until [each run got a new interpreter](bug-nvflare-scripts-lost-rounds.md).
+
 **Cost.** Noise that a seeded script adds by itself repeats, as it does under its framework. The manual says how to prevent that.
 
 **Tests.** `test_script_keeps_its_seed`, which replaces a test of the opposite rule, `test_rounding_of_a_seeded_script_does_not_repeat` and `test_seed_of_the_module_applies_to_each_message`.

@@ -1,17 +1,16 @@
 """Secret seeds for the global generators."""
 
 import os
-import pkgutil
 import random
 import sys
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from functools import partial
-from numbers import Integral
 from typing import Any
 
 import numpy as np
 
+_NUMPY_RANDOM: Any = np.random  # Its type stubs lack the functions for the bit generator.
 _TWISTER_WORD_COUNT = 624
 # PyTorch stores each word of its Mersenne Twister in 8 bytes, after the seed and three counters.
 _TORCH_WORDS_OFFSET = 24
@@ -25,7 +24,8 @@ def seed_generators() -> None:
     32 bits, which an attacker can enumerate. PyTorch's GPU generators take no more than 64.
     """
     random.seed()
-    np.random.seed(_draw_words())
+    # Unlike `seed`, this records the origin of the state, so that `Adapter` does not take it for a constant.
+    _NUMPY_RANDOM.set_bit_generator(np.random.MT19937(_draw_words()))
     torch = sys.modules.get("torch")
     if torch is None:
         return
@@ -43,6 +43,7 @@ def save_generators(names: Collection[str] = ("random", "numpy", "torch")) -> Ca
     if "random" in names:
         setters.append(partial(random.setstate, random.getstate()))
     if "numpy" in names:
+        setters.append(partial(_NUMPY_RANDOM.set_bit_generator, _NUMPY_RANDOM.get_bit_generator()))
         setters.append(partial(np.random.set_state, np.random.get_state(legacy=False)))
     torch = sys.modules.get("torch")
     if "torch" in names and torch is not None:
@@ -67,30 +68,6 @@ def use_secret_seeds() -> Iterator[None]:
         yield
     finally:
         restore_generators()
-
-
-def import_with_seeds(name: str) -> tuple[Any, Callable[[], None]]:
-    """Return the object MODULE:ATTRIBUTE, and a function that restores the generators that its import has seeded."""
-    from unittest import mock  # Only Flower apps need it, and it imports asyncio.
-
-    with (
-        mock.patch("random.seed", wraps=random.seed) as python_seed,
-        mock.patch("numpy.random.seed", wraps=np.random.seed) as numpy_seed,
-    ):
-        imported = pkgutil.resolve_name(name)
-    torch = sys.modules.get("torch")
-    is_seeded = {
-        "random": _has_constant_seed(python_seed),
-        "numpy": _has_constant_seed(numpy_seed),
-        "torch": torch is not None and torch.initial_seed() < 1 << 32,  # PyTorch's own seeds have at least 53 bits.
-    }
-    return imported, save_generators([name for name in is_seeded if is_seeded[name]])
-
-
-def _has_constant_seed(seed: Any) -> bool:
-    return seed.called and any(
-        isinstance(value, Integral) for value in (*seed.call_args.args, *seed.call_args.kwargs.values())
-    )
 
 
 def _draw_words() -> "np.typing.NDArray[np.uint32]":

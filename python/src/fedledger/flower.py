@@ -24,8 +24,8 @@ from fedledger._flower_records import (
     read_evaluate_reply,
     read_train_reply,
 )
+from fedledger._flower_seeds import import_with_seeds, save_seeds
 from fedledger._flower_ties import TieKeeper
-from fedledger._random import import_with_seeds
 
 __all__ = ["Adapter", "Config", "FlowerClient", "main"]
 
@@ -46,10 +46,10 @@ class Adapter:
         node_config: Config | None = None,
         run_config: Config | None = None,
         fit_config: Config | None = None,
-        restore_seeds: Callable[[], None] = lambda: None,
+        restore_seeds: Callable[[], None] | None = None,
     ) -> None:
         self._ties = TieKeeper()
-        self._app = create_app(client, self._ties.inspect_reply, restore_seeds)
+        self._app = create_app(client, self._ties.inspect_reply, restore_seeds or save_seeds())
         self._node_config = dict(node_config or {})
         self._run_config = dict(run_config or {})
         self._fit_config = dict(fit_config or {})

@@ -153,13 +153,18 @@ def test_server_round_counts_applied_rounds_and_the_app_keeps_its_seed() -> None
     np.testing.assert_array_equal(actual, [9, 9, 9, 7])
 
 
-SEEDED_APP = """import random, numpy
+SEEDED_APP = """import random, time, numpy
 from flwr.client import ClientApp, NumPyClient
 numpy.random.seed(7)
+seeded = numpy.random.default_rng(7)
+legacy = numpy.random.RandomState(7)
+plain = random.Random(7)
+unseeded = numpy.random.default_rng()
+timed = random.Random(int(time.time()))
 
 class Client(NumPyClient):
     def evaluate(self, parameters, config):
-        print("draws", numpy.random.random(), random.random())
+        print("draws", *(source.random() for source in (numpy.random, seeded, legacy, plain, random, unseeded, timed)))
         return 0.0, 1, {}
 
     def fit(self, parameters, config):
@@ -168,6 +173,17 @@ class Client(NumPyClient):
 
 app = ClientApp(lambda context: Client().to_client())
 """
+
+
+def test_adapter_keeps_a_constant_seed_but_no_secret_one() -> None:
+    app = ClientApp()
+    app.train()(lambda message, context: create_reply(message, np.random.normal(size=4)))
+    for expected in (True, False):
+        np.random.seed(7)
+        if not expected:
+            fedledger.seed_generators()
+        adapter = Adapter(app)
+        assert (run_round(adapter) == run_round(adapter)).all() == expected
 
 
 def test_seed_of_the_module_applies_to_each_message(tmp_path: Path) -> None:
@@ -179,7 +195,7 @@ def test_seed_of_the_module_applies_to_each_message(tmp_path: Path) -> None:
     output = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
     evaluation, training = (line.split()[1:] for line in output.splitlines() if line.startswith("draws"))
     assert float(evaluation[0]) == float(training[0]) == np.random.RandomState(7).random()
-    assert evaluation[1] != training[1]
+    assert [first == second for first, second in zip(evaluation, training, strict=True)] == [True] * 4 + [False] * 3
 
 
 def test_ledger_configuration_overrides_local_values() -> None:

@@ -1,0 +1,91 @@
+"""Gives each message the generators that a new import of a Flower app would have, as on a SuperNode."""
+
+import pkgutil
+import random
+import sys
+from collections.abc import Callable, Container, Iterator
+from functools import partial
+from numbers import Integral
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import numpy as np
+
+from fedledger._random import save_generators
+
+# A larger seed is likely to come from the clock or the operating system, so a new import would have another.
+_MAX_CONSTANT_SEED = 1_500_000_000
+
+
+def import_with_seeds(name: str) -> tuple[Any, Callable[[], None]]:
+    """Return the object MODULE:ATTRIBUTE, and the result of `save_seeds` after its import."""
+    with (
+        mock.patch("random.seed", wraps=random.seed) as python_seed,
+        mock.patch("numpy.random.seed", wraps=np.random.seed) as numpy_seed,
+        mock.patch.object(random.Random, "seed", autospec=True, side_effect=random.Random.seed) as object_seed,
+    ):
+        imported = pkgutil.resolve_name(name)
+    calls = {id(call.args[0]): call for call in object_seed.call_args_list}
+    calls |= {id(random): python_seed.call_args, id(np.random): numpy_seed.call_args}
+    seeded_ids = {key for key, call in calls.items() if call is not None and _has_constant_seed(call)}
+    return imported, save_seeds(name.partition(":")[0], seeded_ids)
+
+
+def save_seeds(module_name: str = "__main__", seeded_ids: Container[int] | None = None) -> Callable[[], None]:
+    """Return a function that restores the generators with a constant seed.
+
+    `seeded_ids` has the modules and objects whose `seed` has been called with a constant. Without it, no generator of
+    the module `random` is restored, because those do not record their seed.
+    """
+    if seeded_ids is None:
+        bit_generator = np.random.get_bit_generator()  # type: ignore[attr-defined,unused-ignore]
+        seeded_ids = {id(np.random)} if _has_constant_entropy(bit_generator) else set()
+    torch = sys.modules.get("torch")
+    is_seeded = {
+        "random": id(random) in seeded_ids,
+        "numpy": id(np.random) in seeded_ids,
+        "torch": torch is not None and _is_constant(torch.initial_seed()),
+    }
+    setters = [save_generators([name for name in is_seeded if is_seeded[name]])]
+    for value in _list_app_variables(module_name):
+        if type(value) is random.Random and id(value) in seeded_ids:
+            setters.append(partial(value.setstate, value.getstate()))
+        elif type(value) is np.random.Generator and _has_constant_entropy(value.bit_generator):
+            setters.append(partial(setattr, value.bit_generator, "state", value.bit_generator.state))
+        elif type(value) is np.random.RandomState and _has_constant_entropy(value._bit_generator):
+            setters.append(partial(value.set_state, value.get_state(legacy=False)))
+        elif torch is not None and type(value) is torch.Generator and _is_constant(value.initial_seed()):
+            setters.append(partial(value.set_state, value.get_state()))
+
+    def restore_seeds() -> None:
+        for set_state in setters:
+            set_state()
+
+    return restore_seeds
+
+
+def _list_app_variables(module_name: str) -> Iterator[Any]:
+    """Yield the global variables of the app's package, and of the modules that are not installed."""
+    for name, module in list(sys.modules.items()):
+        variables = getattr(module, "__dict__", {})
+        path = Path(variables.get("__file__") or random.__file__)
+        is_installed = bool({"site-packages", "dist-packages"} & set(path.parts)) or path.is_relative_to(
+            Path(random.__file__).parent
+        )
+        if name.partition(".")[0] == module_name.partition(".")[0] or not is_installed:
+            yield from list(variables.values())
+
+
+def _is_constant(seed: object) -> bool:
+    return isinstance(seed, Integral) and int(seed) < _MAX_CONSTANT_SEED
+
+
+def _has_constant_seed(call: Any) -> bool:
+    return any(map(_is_constant, (*call.args, *call.kwargs.values())))
+
+
+def _has_constant_entropy(bit_generator: Any) -> bool:
+    if bit_generator.seed_seq is None:  # An explicit seed of a RandomState removes it.
+        return True
+    return all(map(_is_constant, np.ravel(bit_generator.seed_seq.entropy)))
