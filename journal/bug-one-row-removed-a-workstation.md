@@ -15,6 +15,7 @@ The log named the absent workstation, and the query's author chooses the bounds,
 | Row `max_rows` + 1 | All rows count. The agent's projection to the norm `max_rows` adds no sensitivity. Truncation would have doubled it |
 | A sum beyond 64 bits | It saturates |
 | Invalid bytes in CSV or Parquet, a lone surrogate, a list or an integer of 5,000 digits in a frame | Missing |
+| Removing a repeated ID from a Parquet column of views, or decoding a UUID, as a second trial found | The schema alone converts each column to a plain type first |
 | A wrong number of cells | The line is ignored. Counting it would count each fragment of a note with unquoted line breaks |
 | An unclosed quote | That line is read alone, and the reader starts again after it |
 | `pandas.factorize` lets a first `True` stand for every 1, and ends a string at a NUL | Cells are told apart by their texts |
@@ -22,7 +23,7 @@ The log named the absent workstation, and the query's author chooses the bounds,
 A refusal for the workstation's own benefit must come before it takes part, so `--check` runs the same code on the output of `study show --json`.
 
 **Cost.** A wrong table now biases a noisy answer, with a warning on the workstation, where it had been left out. No interval covers that.
-[Stray quotes in two rows](bug-tables-misread-in-silence.md#quotes) need `--quoting none` in a file with commas.
+[A note that consists of valid rows](bug-tables-misread-in-silence.md#quotes) needs `--quoting csv`.
 
 **Tests.** `model.TestRowBeyondMaxRowsMovesNoisySumsByAtMostOneRow`, and the tests of neighboring files and frames in `test_table_command.py`.
 `model.TestSumsBeyondTheBoundAreRefused` lost its noisy half, which had asserted the refusal.

@@ -6,17 +6,23 @@ Found by two models' trials of `fedledger-statistics`. [An earlier trial](trial-
 |---|---|---|
 | Two quotation marks in a tab-separated file dropped 60 of 400 patients | CSV quoting joined the lines between them | A row of which two lines are valid rows by themselves is refused until `--quoting` decides |
 | A German `3.250` was 3, and the mean 2,107 instead of 2,700 | The point was the default mark | It is refused if 3250 is within the bounds and no other value shows the mark. With `--decimal-mark`, the other mark separates thousands |
-| A row of totals was a patient | | A label such as `Total` in the first or the ID column is refused |
+| A row of totals was a patient | | A label such as `Total` in a column of IDs, or once in the last row, is refused |
 | Several rows of one patient counted, also for epsilon | | `--id-column` refuses them. With noise the first counts |
 
 The ID column is never guessed, because `id` often numbers a site or a visit. Without it, repeats and a total without a label are ordinary rows.
 Comparing the last row with the column's sum was rejected on paper: 1, 2, 3 are also three patients.
 
+A second trial found two faults of the first fix. Any unused first column counted as labels, which dropped 802 of 1,200 patients with a total or subtotal resection. With noise, `"1,500"` in a file with commas was 1.5, and 2.125 between tabs was missing.
+The header now decides both: by the first column's name, and by the delimiter.
+
 ## Quotes
 
 Take a line that opens a quote, N whole rows, and a line that closes it. From a program that quotes, that is one patient with a long note, and must count at most 1. From one that does not, it is N + 2 patients, and
-must count at least N. No reader can do both, and with noise it cannot refuse. So the header decides: tabs mean a row for each line, and other delimiters or a quote in the header mean CSV quoting.
-Each reading has the sensitivity of one row for all files of its own format, `--quoting` selects the other, and `--check` reports the case.
+must count at least N. No reader can do both, and with noise it cannot refuse. `--quoting` selects a reading, which then has the sensitivity of one row for all files of its format. Without it, a quote in the header means CSV quoting.
+Otherwise the lines are rows if two of them are valid by themselves, or with tabs if two have the header's number of cells. `--check` reports the case.
+
+The first fix read every file with commas as quoted. A second trial then moved a count by 100 deviations with the notes `"big lesion` and `scar of 2"`, which ordinary data has, whereas a note that consists of valid rows is rare.
+Requiring the option for each query with noise was rejected on paper, because it would refuse every existing command.
 
 ## The reader
 

@@ -34,23 +34,34 @@ def list_cells(series: "pd.Series[Any]") -> Cells:
         codes, values = pd.factorize(convert_to_floats(series) + 0.0 if series.dtype.kind == "f" else series)
         return Cells(codes, [*map(str, values), ""], np.ones(len(values) + 1, bool))  # The code of a null is -1.
     if isinstance(series.dtype, pd.ArrowDtype):
-        return _list_arrow_cells(pa.chunked_array(series.array.__arrow_array__()))
+        return _list_arrow_cells(series.array.__arrow_array__())
     indexes: dict[tuple[str, bool], int] = {}
     codes = np.array([indexes.setdefault(_format_cell(value), len(indexes)) for value in series.to_numpy(object)], int)
     return Cells(codes, [text for text, _ in indexes], np.array([is_typed for _, is_typed in indexes], bool))
 
 
-def _list_arrow_cells(array: pa.ChunkedArray) -> Cells:
+def simplify_array(array: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return `array` with a type that all of Arrow's functions take. Only the type decides the conversion."""
+    if isinstance(array.type, pa.BaseExtensionType):
+        return simplify_array(pa.chunked_array([chunk.storage for chunk in array.chunks], array.type.storage_type))
     if pa.types.is_dictionary(array.type):
-        array = array.cast(array.type.value_type)
-    is_typed = not any(name in str(array.type) for name in ("string", "binary"))
-    try:
-        # Arrow does not validate the UTF-8 of a Parquet file, so the texts are decoded here.
-        array = (array.cast(pa.large_string()) if is_typed else array).cast(pa.large_binary())
-    except pa.ArrowNotImplementedError:  # A nested type, whatever its values are.
-        return Cells(np.zeros(len(array), int), [f"<{array.type}>"], np.ones(1, bool))
+        values = [simplify_array(pa.chunked_array([chunk.dictionary])).take(chunk.indices) for chunk in array.chunks]
+        value_type = simplify_array(pa.chunked_array([], array.type.value_type)).type
+        return pa.chunked_array([chunk for part in values for chunk in part.chunks], value_type)
+    if pa.types.is_nested(array.type):
+        return pa.chunked_array([pa.repeat(pa.scalar(f"<{array.type}>".encode(), pa.large_binary()), len(array))])
+    # Arrow does not validate the UTF-8 of a Parquet file, so texts stay bytes until Python decodes them.
+    return array.cast(pa.large_binary()) if "string" in str(array.type) or "binary" in str(array.type) else array
+
+
+def _list_arrow_cells(array: pa.ChunkedArray) -> Cells:
+    array = simplify_array(array)
+    is_typed = array.type != pa.large_binary()
+    if is_typed:
+        array = array.cast(pa.large_string()).cast(pa.large_binary())
     encoded = array.fill_null(b"").combine_chunks().dictionary_encode()
-    texts = [value.decode(errors="replace") for value in encoded.dictionary.to_pylist()]
+    # Unlike a replacement character, the escapes keep binary IDs apart.
+    texts = [value.decode(errors="backslashreplace") for value in encoded.dictionary.to_pylist()]
     return Cells(encoded.indices.to_numpy(), texts, np.full(len(texts), is_typed))
 
 
@@ -60,7 +71,7 @@ def _format_cell(value: object) -> tuple[str, bool]:
     if isinstance(value, str):
         value = value.encode(errors="replace")  # Arrow refuses a lone surrogate.
     if isinstance(value, bytes):
-        return value.decode(errors="replace"), False
+        return value.decode(errors="backslashreplace"), False
     try:
         return str(value).encode(errors="replace").decode(), True
     except Exception:  # Such as the ValueError for an integer of over 4,300 digits.

@@ -5,11 +5,9 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from fedledger._sums import DataError, normalize_text, report_problem
+from fedledger._sums import NO_DELIMITER, DataError, normalize_text, report_problem
 
 _DELIMITERS = ",;\t|"
-# A file with one column has no delimiter, so a decimal comma does not divide its cells.
-_NO_DELIMITER = "\x1f"
 _MAX_CELL_LENGTH = (1 << 31) - 1
 _QUOTING_ADVICE = "give --quoting none if quotes are plain text in this file"
 
@@ -36,7 +34,7 @@ class RowReader:
     def __post_init__(self) -> None:
         csv.field_size_limit(_MAX_CELL_LENGTH)
         keys = {normalize_text(source) for source in self.sources}
-        headers = {delimiter: self._parse_header(delimiter) for delimiter in _NO_DELIMITER + _DELIMITERS}
+        headers = {delimiter: self._parse_header(delimiter) for delimiter in NO_DELIMITER + _DELIMITERS}
         self.delimiter, (self.names, self._start) = max(
             headers.items(), key=lambda item: (len(keys & set(map(normalize_text, item[1][0]))), len(item[1][0]))
         )
@@ -50,6 +48,9 @@ class RowReader:
             return next(reader), reader.line_num
         except csv.Error:
             return next(csv.reader(self.lines[:1], delimiter=delimiter)), 1
+
+    def has_quoted_header(self) -> bool:
+        return '"' in self.lines[0]
 
     def read_rows(self) -> Iterator[Row]:
         """Yield the rows after the header. Each has one cell for each of `names`."""
@@ -93,7 +94,7 @@ class RowReader:
         rows = [(number, cells) for line in lines if (cells := self._split_line(line))]
         if len(rows) < 2:
             return True
-        if self.has_noise and self.delimiter == "\t" and '"' not in self.lines[0]:
+        if self.has_noise and self.delimiter == "\t" and not self.has_quoted_header():
             problem = f"row {number}: quotes enclose lines that are whole rows; give --quoting csv or --quoting none"
             self._add_problem(problem, "each line of a tab-separated file is a row")
             return False

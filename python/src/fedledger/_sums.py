@@ -21,6 +21,8 @@ from fedledger._format import Array
 LOGGER = logging.getLogger("fedledger.statistics")
 DELIMITER_ATTRIBUTE = "fedledger.delimiter"
 """The key of `DataFrame.attrs` that has the delimiter of a CSV file's header."""
+NO_DELIMITER = "\x1f"
+"""The delimiter of a file with one column, whose cells a decimal comma must not divide."""
 
 _LAYOUT_VERSION = 1
 # The sum of this many terms fits int64.
@@ -90,17 +92,17 @@ def find_valid_rows(query: Mapping[str, Any], frame: pd.DataFrame, decimal_mark:
     is_valid = np.ones(len(frame), bool)
     for spec in list_used_columns(query).values():
         series = frame.iloc[:, find_column(frame.columns, spec["source"])]
-        for problem in _read_column(spec, series, decimal_mark, has_noise=True, delimiter=None).problems:
+        for problem in _read_column(spec, series, decimal_mark, has_noise=True, delimiter=NO_DELIMITER).problems:
             is_valid &= ~problem.is_invalid
     return is_valid
 
 
 def _check_delimiter(spec: Mapping[str, Any], delimiter: str | None) -> None:
     """Refuse a header under which numbers are likely to be ambiguous, whether or not a row has such a number."""
-    if delimiter == ";" and max(map(abs, _get_bounds(spec))) >= 1000:
+    if delimiter not in (",", NO_DELIMITER, None) and max(map(abs, _get_bounds(spec))) >= 1000:
         raise DataError(
-            f"the header has semicolons, so 1.234 in column {spec['source']!r} could have a decimal mark or a "
-            "separator of thousands; a query with noise needs --decimal-mark for that"
+            f"the header's delimiter is {delimiter!r}, so 1.234 in column {spec['source']!r} could have a "
+            "decimal mark or a separator of thousands; a query with noise needs --decimal-mark for that"
         )
 
 
@@ -224,6 +226,8 @@ def _parse_cells(
     spec: Mapping[str, Any], cells: Cells, decimal_mark: str | None, has_noise: bool, delimiter: str | None
 ) -> tuple[Array, list[_Problem]]:
     """Return each row's number, with NaN for a missing or invalid one."""
+    if has_noise and delimiter in (",", None):
+        decimal_mark = decimal_mark or "."
     numbers = parse_numbers(cells, decimal_mark or ".")
     is_ambiguous = np.zeros(len(numbers), bool)
     if decimal_mark is None:
@@ -234,9 +238,9 @@ def _parse_cells(
         lowest, highest = _get_bounds(spec)
         is_ambiguous = (has_point | has_comma) & (lowest <= larger) & (larger <= highest)
         if has_noise:
-            # Each cell may have either mark. A file with commas, and a frame, have no points between thousands.
+            # Each cell may have either mark. Only a file of one column can get here with an ambiguous one.
             numbers = np.where(np.isnan(numbers) | has_comma, comma_numbers, numbers)
-            is_ambiguous &= has_comma | (delimiter not in (",", None))
+            is_ambiguous &= has_comma | (spec.get("decimals", 0) == 0)
         else:
             numbers[np.array(["," in text for text in cells.texts], bool)] = np.nan
             # A value such as 0.5 shows that the point is the decimal mark of the whole column.

@@ -11,7 +11,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet
 
-from fedledger._cells import find_missing_texts, list_cells
+from fedledger._cells import find_missing_texts, list_cells, simplify_array
 from fedledger._csv_rows import Row, RowReader
 from fedledger._format import Array
 from fedledger._sums import DELIMITER_ATTRIBUTE, DataError, find_column, report_problem
@@ -19,6 +19,7 @@ from fedledger._sums import DELIMITER_ATTRIBUTE, DataError, find_column, report_
 _CHUNK_CELL_COUNT = 1 << 16
 _SPREADSHEET_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 _TOTAL_PATTERN = re.compile(r"\s*((grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?)\s*:?\s*", re.IGNORECASE)
+_ID_NAME_PATTERN = re.compile(r"(?i:(^|[\W_])(id|mrn|nr)$|^(patient|subject|case|name)?$)|[a-z](ID|Id)$")
 
 
 def read_table(
@@ -46,16 +47,15 @@ def read_table(
         reader = RowReader(_read_lines(path, encoding, has_noise), names, quoting, has_noise)
         positions = {find_column(reader.names, name) for name in names}
         frame = _create_frame(reader.read_rows(), reader.names, sorted(positions | {0}))
-        _check_joined_lines(
-            _create_frame(reader.joined_lines, reader.names, sorted(positions)), find_valid_rows, reader
-        )
+        lines = _create_frame(reader.joined_lines, reader.names, sorted(positions | {0}))
+        frame = _split_joined_rows(frame, lines, find_valid_rows(lines), reader)
         if id_column is None and 0 not in positions:
-            frame = _remove_totals(frame, 0, has_noise)
+            frame = _remove_totals(frame, 0, has_noise, has_ids=bool(_ID_NAME_PATTERN.search(frame.columns[0].strip())))
         frame.attrs[DELIMITER_ATTRIBUTE] = reader.delimiter
     if id_column is None:
         return frame
     id_position = find_column(frame.columns, id_column)
-    return _remove_repeats(_remove_totals(frame, id_position, has_noise), id_position, has_noise)
+    return _remove_repeats(_remove_totals(frame, id_position, has_noise, has_ids=True), id_position, has_noise)
 
 
 def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
@@ -65,6 +65,8 @@ def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
             table = file.read(sorted({names[find_column(names, source)] for source in sources}))
     except pa.ArrowInvalid as error:
         raise DataError(str(error)) from error
+    for index, name in enumerate(table.column_names):
+        table = table.set_column(index, name, simplify_array(table[index]))
     frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype, ignore_metadata=True)
     return frame.set_axis(range(1, len(frame) + 1))
 
@@ -72,27 +74,25 @@ def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
 def _read_lines(path: Path, encoding: str, has_noise: bool) -> tuple[str, ...]:
     problem = f"the file is not {encoding} text; give its --encoding, or save it as UTF-8 CSV"
     try:
-        with path.open(encoding=encoding, errors="replace", newline="") as file:
-            lines = file.readlines()
+        try:
+            lines = _decode_lines(path, encoding, "strict")
+        except UnicodeDecodeError:
+            report_problem(problem, "invalid bytes are escaped", has_noise=has_noise)
+            lines = _decode_lines(path, encoding, "backslashreplace")
     except UnicodeError as error:  # UTF-16 without a byte order mark.
         raise DataError(problem) from error
     header = lines[0].removeprefix("\ufeff") if lines else ""
     if not header.strip():
         raise DataError("the first line is empty, expected the names of the columns")
-    if any("\ufffd" in line for line in lines) and not _is_decodable(path, encoding):
-        report_problem(problem, "invalid bytes are replaced", has_noise=has_noise)
     if "\0" in header:
         raise DataError(problem)
     lines[0] = header
     return tuple(lines)  # The garbage collector would traverse a list many times.
 
 
-def _is_decodable(path: Path, encoding: str) -> bool:
-    try:
-        path.read_text(encoding)
-    except UnicodeError:
-        return False
-    return True
+def _decode_lines(path: Path, encoding: str, errors: str) -> list[str]:
+    with path.open(encoding=encoding, errors=errors, newline="") as file:
+        return file.readlines()
 
 
 def _create_frame(rows: Iterable[Row], names: Sequence[str], positions: Sequence[int]) -> pd.DataFrame:
@@ -114,24 +114,30 @@ def _create_frame(rows: Iterable[Row], names: Sequence[str], positions: Sequence
     return frame.set_axis([names[position] for position in positions], axis="columns")
 
 
-def _check_joined_lines(
-    lines: pd.DataFrame, find_valid_rows: Callable[[pd.DataFrame], Array], reader: RowReader
-) -> None:
-    """Report a row of which two lines would be patients by themselves."""
-    numbers = lines.index[find_valid_rows(lines)]
-    if numbers.has_duplicates:
-        problem = (
-            f"row {numbers[numbers.duplicated()][0]}: quotes enclose lines that are valid rows by themselves; give "
-            "--quoting none if each line is a patient, or --quoting csv if they are one cell"
-        )
-        report_problem(problem, "they are one cell", has_noise=reader.has_noise)
+def _split_joined_rows(frame: pd.DataFrame, lines: pd.DataFrame, is_valid: Array, reader: RowReader) -> pd.DataFrame:
+    """Report each row of which two `lines` would be patients by themselves, and with noise replace it by its lines."""
+    numbers = lines.index[is_valid]
+    numbers = numbers[numbers.duplicated()]
+    if numbers.empty:
+        return frame
+    problem = (
+        f"row {numbers[0]}: quotes enclose lines that are valid rows by themselves; give --quoting none if each line "
+        "is a patient, or --quoting csv if they are one cell"
+    )
+    is_quoted = reader.has_quoted_header()
+    report_problem(problem, "they are one cell" if is_quoted else "each is a row", has_noise=reader.has_noise)
+    if is_quoted:
+        return frame
+    return pd.concat([frame[~frame.index.isin(numbers)], lines[lines.index.isin(numbers)]]).sort_index(kind="stable")
 
 
-def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool) -> pd.DataFrame:
+def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_ids: bool) -> pd.DataFrame:
     """Remove the rows that the column at `position` labels as totals. Each patient would change such a row too."""
     cells = list_cells(frame.iloc[:, position])
     is_total = np.array([bool(_TOTAL_PATTERN.fullmatch(text)) for text in cells.texts], bool)[cells.codes]
-    advice = "delete it, or give --id-column if another column identifies the patients"
+    if not has_ids and (has_noise or is_total.sum() != 1 or not is_total[-1]):
+        return frame  # The label may be a category, such as the extent of a resection.
+    advice = "delete it, or move the row or the column if it is a patient"
     return _remove_rows(
         frame, is_total, f"is labelled as a total in column {frame.columns[position]!r}; {advice}", has_noise
     )

@@ -89,8 +89,9 @@ def encode_parquet(**columns: Any) -> bytes:
 @pytest.mark.parametrize(
     ("format_rows", "delimiter", "texts", "flags"),
     [
-        (quote_cells, ",", ["a\nb", "x\n1,70,1,x\n2,70,1,x\n3,70,1,x", "\r", "\udcff"], []),
-        (quote_cells, ";", ["x\n1;70;1;x\n2;70;1;x\n3;70;1;x"], ["--decimal-mark=,"]),
+        (quote_cells, ",", ["a\nb", "x\ntired, weak, pale, dizzy", "\r", "\udcff"], []),
+        (quote_cells, ",", ["x\n1,70,1,x\n2,70,1,x\n3,70,1,x"], ["--quoting=csv"]),
+        (quote_cells, ";", ["x\n1;70;1;x\n2;70;1;x\n3;70;1;x"], ["--decimal-mark=,", "--quoting=csv"]),
         (quote_cells, "\t", ["a\nb\nc"], []),
         (quote_cells, "\t", ["x\n1\t70\t1\tx\n2\t70\t1\tx\n3\t70\t1\tx"], ["--quoting=csv"]),
         (join_cells, "\t", ["\udcff"], []),
@@ -184,6 +185,8 @@ def test_stray_quotes_drop_no_patient(delimiter: str) -> None:
     )
     with pytest.raises(SystemExit, match="row 3: quotes enclose lines that are valid rows"):
         run_command(content, create_query())
+    assert run_command(content, create_query(has_noise=True))[2] == [5, 0]
+    assert run_command(content.replace("weight", '"weight"'), create_query(has_noise=True))[2] == [3, 0]
     assert run_command(content, create_query(), "--quoting=none")[2] == [5, 0]
     assert run_command(content, create_query(), "--quoting=csv")[2] == [3, 0]
 
@@ -201,10 +204,31 @@ def test_point_between_thousands_needs_a_decimal_mark(delimiter: str) -> None:
 
 def test_only_the_header_decides_the_decimal_mark_of_a_noisy_query() -> None:
     query = create_query(has_noise=True, weight=BIRTH_WEIGHT)
-    with pytest.raises(SystemExit, match="needs --decimal-mark"):
-        run_command("weight;died\n", query)
-    assert run_command("weight\tdied\n3.250\t0\n0.5\t0\n", query)[2] == [1, 1]
-    assert run_command("weight,died\n3.250,0\n", query)[2:4] == [[1, 0], 3 - 3500]
+    for delimiter in ";\t|":
+        with pytest.raises(SystemExit, match="needs --decimal-mark"):
+            run_command(f"weight{delimiter}died\n", query)
+    assert run_command('weight,died\n3.250,0\n"3,250",0\n"9,500",0\n', query)[2:4] == [[3, 0], 3 + 3250 + 7000 - 10500]
+    assert run_command("weight\n3.250\n0,5\n", query | {"columns": [BIRTH_WEIGHT] * 2})[2] == [1, 1]
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_category_total_in_the_first_column_is_a_patient(has_noise: bool) -> None:
+    content = "resection,weight,died\nsubtotal,70,0\nwedge,70,0\ntotal,70,0\n"
+    assert run_command(content, create_query(has_noise))[2] == [3, 0]
+
+
+@pytest.mark.parametrize(
+    "identifiers",
+    [
+        pa.array(["a", "b", "a"], pa.string_view()),
+        pa.array([b"\xfe" * 16, b"\xff" * 16, b"\xfe" * 16], pa.uuid()),
+        pa.array(["a", "b", "a"]).dictionary_encode(),
+    ],
+    ids=range(3),
+)
+def test_repeated_id_of_any_type_does_not_fail_a_noisy_query(identifiers: Any) -> None:
+    content = encode_parquet(id=identifiers, weight=pa.array(["70"] * 3, pa.string_view()), died=[["1"]] * 3)
+    assert run_command(content, create_query(has_noise=True), "--id-column=id")[1:3] == [[0, 0, 2], [2, 0]]
 
 
 @pytest.mark.parametrize("has_noise", [False, True])
