@@ -8,6 +8,9 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
+// repeatedReceiptTimeout delays the check-in of a repetition while the credit in the repeated round is unknown.
+const repeatedReceiptTimeout = 5 * time.Second
+
 // heldUpdate is a trained file that was credited in a repeated round. Its trainer knows it as finalized, and may have
 // advanced a schedule or used up one-time data, so the agent submits the file again in place of a new run.
 type heldUpdate struct {
@@ -92,7 +95,7 @@ func (agent *agent) resolveStoredUpdate(ctx context.Context) {
 	stored := agent.stored
 	result, err := agent.waitForResult(ctx, stored.Round)
 	isHeld := err == nil && (stored.WasRepeated && result.IsAborted() ||
-		result.IsRepeated && agent.isCredited(ctx, stored.Round))
+		result.IsRepeated && agent.mayBeCredited(ctx, stored.Round))
 	if ctx.Err() != nil {
 		return
 	}
@@ -104,15 +107,16 @@ func (agent *agent) resolveStoredUpdate(ctx context.Context) {
 	}
 }
 
-// isCredited is false also if the ledger gives no answer within receiptTimeout.
-func (agent *agent) isCredited(ctx context.Context, round uint64) bool {
+// mayBeCredited also holds if the ledger gives no answer in time. The trainer then knows the outcome as unknown, and so
+// must not send its data again.
+func (agent *agent) mayBeCredited(ctx context.Context, round uint64) bool {
 	if record, err := agent.Directory.loadRecord(round, nil); err == nil && record.Receipt != nil {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, repeatedReceiptTimeout)
 	defer cancel()
 	_, err := agent.client.GetReceipt(ctx, round)
-	return err == nil
+	return err == nil || workstation.GetOutcome(err) == workstation.OutcomeUnknown
 }
 
 // dropOutdatedUpdate keeps the held update only if source has the same model and trainer.
@@ -139,7 +143,10 @@ func (work *participation) updateHeldUpdate(result *workstation.Result) {
 	work.reportInexactTensors(result)
 	switch {
 	case work.held == nil && result.IsRepeated:
-		if work.trained != nil && work.record.Receipt != nil {
+		// A repeated round ends at the close of the uploads, so its result can arrive before the receipt.
+		isUnknown := work.record.Outcome == workstation.OutcomeUnknown
+		if work.trained != nil &&
+			(work.record.Receipt != nil || isUnknown && work.mayBeCredited(work.agentContext, result.Round)) {
 			work.held = &heldUpdate{work.record.Round, work.listStudyValues(work.round.Task), true, work.trained}
 			work.logger.Info("the round is repeated with new limits and the same update", "round", result.Round)
 		}

@@ -203,6 +203,36 @@ func TestCrashedAgentSubmitsItsCreditedUpdateAgainFromAnEncryptedFile(t *testing
 	})
 }
 
+// No validator answers after the result, so the credit stays unknown.
+func TestUpdateOfARepeatedRoundIsHeldUntilItsCreditIsDenied(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		options := Options{Directory: cluster.getDirectory(0), Stderr: io.Discard}
+		configuration, err := options.Directory.LoadConfig()
+		requireNoError(t, err)
+		clientConfig, err := loadClientConfig(options, configuration)
+		requireNoError(t, err)
+		agent, err := newAgent(options, clientConfig)
+		requireNoError(t, err)
+		defer agent.client.Close()
+		round, err := agent.client.WaitForRound(t.Context(), 1)
+		requireNoError(t, err)
+		for _, stop := range cluster.stopValidators {
+			stop()
+		}
+		for _, outcome := range []workstation.Outcome{workstation.OutcomeLate, workstation.OutcomeUnknown} {
+			work := &participation{
+				agent: agent, agentContext: t.Context(), round: round, trained: []byte("trained"),
+				record: &Record{Round: 1, Outcome: outcome},
+			}
+			work.updateHeldUpdate(&workstation.Result{Round: 1, IsRepeated: true})
+			if isExpected := outcome == workstation.OutcomeUnknown; (agent.held != nil) != isExpected {
+				t.Errorf("outcome %q: held=%+v, expected an update: %t", outcome, agent.held, isExpected)
+			}
+		}
+	})
+}
+
 func newStoringAgent(t *testing.T) *agent {
 	return &agent{Options: Options{Directory: Directory(t.TempDir())}, logger: slog.New(slog.DiscardHandler)}
 }
