@@ -73,7 +73,7 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 	}
 	update.normLevels = clipping.Levels
 	update.tensorFormats = clipping.Formats
-	update.masked.IsClipped = clipping.IsClipped()
+	update.masked.IsClipped = clipping.IsClipped() || clipping.IsUntallied
 	return update, nil
 }
 

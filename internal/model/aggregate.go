@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"math"
+	"math/big"
 
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -89,6 +90,9 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 		if role == roleWeight {
 			steps[index].optimizer = weightStep
 		}
+		if steps[index].digits.arePresent() && test.Norm <= maxNorm {
+			steps[index].exactUnit = steps[index].computeExactUnit(budgets, credited)
+		}
 	}
 	forEachChunk(budgets.packing.splitBlocks(manifest.listChunks()), func(_ int, chunk chunk) {
 		sums := aggregate[chunk.updateOffset:][chunk.start:chunk.end]
@@ -118,6 +122,8 @@ type tensorStep struct {
 	digits     tensorDigits
 	round      uint64
 	isVariance bool
+	// exactUnit is the result of computeExactUnit, or nil for a tensor without digits and for a scaled aggregate.
+	exactUnit *big.Rat
 	// optimizer is nil for a tensor that moves by the plain mean.
 	optimizer *optimizerStep
 }
@@ -194,7 +200,13 @@ func (step *tensorStep) applyDifferences(chunk chunk, sums, aggregate []int32) {
 		for index, difference := range differences {
 			global := values[index]
 			value := addDifference(global, difference)
-			if step.optimizer == nil {
+			switch {
+			case step.optimizer != nil:
+			case step.exactUnit != nil && isSentinel(global, value/2):
+				lowDigits := step.digits.selectLowDigits(aggregate, start+index)
+				value = stopAtZero(global, step.addExactly(global, sums[start-chunk.start+index], lowDigits),
+					step.overshoot)
+			default:
 				// The errors of float64 can exceed the unit of digits.
 				value = stopAtZero(global, value, step.overshoot+float64(math.Abs(global)*floatOvershoot))
 			}

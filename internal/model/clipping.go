@@ -16,6 +16,8 @@ type Clipping struct {
 	TensorFactors map[string]float64 `json:"tensor_factors,omitempty"`
 	// UnresolvedTensors names the tensors whose measured error can make the round inexact.
 	UnresolvedTensors []string `json:"unresolved_tensors,omitempty"`
+	// IsUntallied marks UnresolvedTensors in a benchmark's model, whose update has no tallies to state them.
+	IsUntallied bool `json:"-"`
 	// Levels has the norm of each tensor's differences before clipping.
 	Levels NormLevels `json:"-"`
 	// Formats has what each tensor needs for the next round.
@@ -101,6 +103,7 @@ func (update *update) describeClipping(formats TensorFormats) Clipping {
 			clipping.TensorFactors[tensor.Name] = tensor.factor
 		}
 	}
+	clipping.IsUntallied = len(clipping.UnresolvedTensors) > 0 && update.manifest.countErrorTallies(update.encoding) == 0
 	clipping.Norm = math.Sqrt(squaredNorm)
 	clipping.Levels = update.manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
 		return ComputeNormLevel(update.tensors[tensorIndex].computeLevelNorm())

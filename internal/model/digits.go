@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"math"
+	"math/big"
 	"slices"
 	"sync"
 
@@ -169,8 +170,10 @@ func (digits tensorDigits) selectLowDigits(vector []int32, start int) []int32 {
 }
 
 // splitProducts writes the digits of differences times factor, rounded at random to the lowest unit.
+// sentinels is from separateSentinels.
 func (format digitFormat) splitProducts(
 	highDigits, lowDigits []int32, differences []float64, factor float64, source *prg.WordStream,
+	sentinels []float64, exactUnit *big.Rat,
 ) {
 	noise := make([]int64, format.digitCount*len(differences))
 	getCarryDistribution().FillSamples(noise, source)
@@ -181,6 +184,9 @@ func (format digitFormat) splitProducts(
 		end := first + format.digitCount
 		highDigit := format.splitValue(lowDigits[first:end], float64(difference*factor), words[first:end],
 			roundingWords[index])
+		if sentinels != nil && sentinels[index] != 0 {
+			highDigit += format.subtractSentinel(lowDigits[first:end], sentinels[index], exactUnit)
+		}
 		var carry int64
 		for position := first; position < end; position++ {
 			lowDigits[position], carry = splitCarry(int64(lowDigits[position])+carry, noise[position], format.bitCount)

@@ -70,7 +70,7 @@ func TestSumsOfDigitsShowOnlyTheirTotal(t *testing.T) {
 			var sums, update [(lowDigitCount + 1) * tileLength]int32
 			for _, value := range sites {
 				digits.splitProducts(update[:], update[tileLength:], slices.Repeat([]float64{value}, tileLength),
-					1, source)
+					1, source, nil, nil)
 				for index, digit := range update {
 					sums[index] += digit
 				}
@@ -106,7 +106,7 @@ func TestLargeValueHidesASmallOne(t *testing.T) {
 	source := prg.NewWordStream([32]byte{})
 	var high [tileLength]int32
 	var low [maxDigitCount * tileLength]int32
-	format.splitProducts(high[:], low[:], slices.Repeat([]float64{1 << 20}, tileLength), 1, source)
+	format.splitProducts(high[:], low[:], slices.Repeat([]float64{1 << 20}, tileLength), 1, source, nil, nil)
 	// The bit of 2⁻³¹ is the first that has no random part.
 	for _, hiddenBitCount := range []int{1, 100, format.getFractionBits() - 31} {
 		oneCount := 0

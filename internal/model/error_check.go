@@ -52,9 +52,21 @@ type valueRange struct {
 	hasPositive, hasNegative, hasZero bool
 	// smallest is the least magnitude of a changed value but 0, and smallestRisen that of one which has over doubled.
 	smallest, smallestRisen, largest float64
+	// smallestAfterSentinel also counts in a tensor with both signs.
+	smallestAfterSentinel float64
 }
 
-func newValueRange() valueRange { return valueRange{smallest: math.Inf(1), smallestRisen: math.Inf(1)} }
+func newValueRange() valueRange {
+	return valueRange{smallest: math.Inf(1), smallestRisen: math.Inf(1), smallestAfterSentinel: math.Inf(1)}
+}
+
+func (values *valueRange) addSentinels(differences, trained []float64) {
+	for index, value := range trained {
+		if value != 0 && isSentinel(differences[index], value) {
+			values.smallestAfterSentinel = min(values.smallestAfterSentinel, math.Abs(value))
+		}
+	}
+}
 
 func (values *valueRange) isMixed() bool { return values.hasPositive && values.hasNegative }
 
@@ -71,7 +83,7 @@ func (values *valueRange) addTile(differences, trained []float64, isPacked bool)
 			values.hasZero = true
 		case value > 2*global:
 			values.smallestRisen = min(values.smallestRisen, value)
-		case value < global*minValueRatio*floatOvershoot:
+		case value < global*minValueRatio*floatOvershoot && !isSentinel(global, value):
 			values.smallest = 0 // The difference has lost the value.
 		case value != global || isPacked:
 			values.smallest = min(values.smallest, value)
@@ -84,6 +96,7 @@ func (values *valueRange) addRange(other valueRange) {
 		values.hasPositive || other.hasPositive, values.hasNegative || other.hasNegative,
 		values.hasZero || other.hasZero, min(values.smallest, other.smallest),
 		min(values.smallestRisen, other.smallestRisen), max(values.largest, other.largest),
+		min(values.smallestAfterSentinel, other.smallestAfterSentinel),
 	}
 }
 
@@ -167,7 +180,7 @@ func (update *update) checkValues(tensorIndex int) (bitCount int) {
 	if tensor.step.isVariance {
 		floor = negligibleVariance * min(1, values.largest)
 	}
-	smallest := max(floor, min(values.smallest, values.smallestRisen))
+	smallest := max(floor, min(values.smallest, values.smallestRisen, tensor.values.smallestAfterSentinel))
 	if smallest == 0 {
 		// No number of digits helps the lost values, so the request covers all that a float64 can hold.
 		tensor.hasUnresolvedValue = true

@@ -25,8 +25,11 @@ func getMaxDeviation(memberCount int) float64 {
 // getMaxOvershoot returns how far beyond zero the members' zeroShift can take a value, in units of the high digit.
 func (format digitFormat) getMaxOvershoot(memberCount int) float64 {
 	const floatMargin = 0x1p-16
-	unitCount := min(float64(memberCount), float64(2*getMaxDeviation(memberCount))) + floatMargin
-	return float64(unitCount * format.getLowestUnit())
+	unitCount := float64(memberCount)
+	if !format.arePresent() { // A sentinel's digits are rounded away from zero in any roster.
+		unitCount = min(unitCount, 2*getMaxDeviation(memberCount))
+	}
+	return float64((unitCount + floatMargin) * format.getLowestUnit())
 }
 
 // zeroShift takes a value that the trainer has set to 0 a little beyond zero. If all members do so, their sum crosses
@@ -101,7 +104,9 @@ func (update *update) roundChunk(destination []int32, chunk chunk, source *prg.W
 		var buffer tile
 		shifted := measured.shiftZeros(&buffer, differences, trained, shift, overshoot)
 		if digits.arePresent() {
-			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), shifted, factor, source)
+			values, sentinels := tensor.separateSentinels(start, shifted, trained)
+			digits.splitProducts(integers[start:], digits.selectLowDigits(destination, start), values, factor, source,
+				sentinels, step.exactUnit)
 		} else {
 			words := source.DrawWords(len(differences))
 			roundProducts(integers[start:], shifted, words, factor)

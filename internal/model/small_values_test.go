@@ -128,14 +128,54 @@ func TestRoundIsFlaggedIfItLosesASmallValue(t *testing.T) {
 	}
 }
 
-// The difference from the largest F32 value holds no trace of 70, and squares below 2⁻¹⁰⁷⁴ underflow.
+// The difference from 1 holds no trace of 10⁻²⁰, and squares below 2⁻¹⁰⁷⁴ underflow.
 func TestRoundIsFlaggedIfFloat64LosesAValue(t *testing.T) {
-	for _, values := range [][2]float64{{math.MaxFloat32, 70}, {0, 1e-200}} {
+	for _, values := range [][2]float64{{1, 1e-20}, {0, 1e-200}} {
 		consortium := newTestConsortium(buildFile(nil, newTensor("a", safetensors.F64, values[0])))
 		consortium.encoding.HasErrorTallies = true
 		consortium.applyRound(buildFile(nil, newTensor("a", safetensors.F64, values[1])))
 		if !consortium.isInexact {
 			t.Errorf("%g gives %g without a flag", values, readValues(consortium.global, "a"))
+		}
+	}
+}
+
+// A running minimum and maximum start at the ends of the range of F32. One cell becomes 0, and one stays.
+func TestValueThatFollowsASentinelIsExact(t *testing.T) {
+	for _, hasF32Digits := range []bool{true, false} {
+		if !hasF32Digits {
+			disableF32Digits(t)
+		}
+		for _, sentinel := range []float64{math.MaxFloat32, -math.MaxFloat32, float64(float32(1e20))} {
+			for _, memberCount := range []int{3, 201} {
+				var files [][]byte
+				for member := range memberCount {
+					files = append(files, buildTable([]float64{float64(69 + member%3), -0.25, 0, sentinel}))
+				}
+				consortium := newTestConsortium(buildTable(slices.Repeat([]float64{sentinel}, 4)))
+				consortium.encoding.HasErrorTallies = true
+				global := consortium.global
+				for range 2 {
+					consortium.global = global
+					consortium.applyRound(files...)
+				}
+				actual, expected := readValues(consortium.global, "table"), []float64{70, -0.25, 0, sentinel}
+				if computeDistance(actual, expected) > 1e-5 || actual[2] != 0 || consortium.isInexact {
+					t.Errorf("memberCount=%d: next=%g with inexact=%t, expected %g", memberCount, actual,
+						consortium.isInexact, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestBenchmarkModelWithoutTalliesStatesItsErrorOtherwise(t *testing.T) {
+	manifest, global := NewFlatModel(2)
+	encoding := Encoding{NormLimit: 1, MemberCount: 4, HasErrorTallies: true}
+	for step, isExpected := range map[float64]bool{0.1: false, 1e-12: true} {
+		_, clipping := runRound(manifest, global, buildFile(nil, newF32(flatTensorName, step, -step)), encoding)
+		if clipping.IsUntallied != isExpected {
+			t.Errorf("step=%g: clipping=%+v, expected IsUntallied=%t", step, clipping, isExpected)
 		}
 	}
 }

@@ -129,6 +129,9 @@ func (manifest *Manifest) parseUpdate(global, trained []byte, encoding Encoding,
 		limitFactors = manifest.listLimitFactors(encoding)
 	}
 	for index, step := range manifest.listSteps(globalTensors, encoding, budgets, budgets.getScale(weight)) {
+		if step.digits.arePresent() {
+			step.exactUnit = step.computeExactUnit(budgets, weight)
+		}
 		tensors[index] = tensorUpdate{
 			TensorSpec: manifest.Tensors[index], global: globalTensors[index], trained: trainedTensors[index],
 			role: roles[index], isPacked: budgets.packing.GetPackedCount(index) > 0, limit: step.limit,
@@ -204,6 +207,9 @@ func (tensor *tensorUpdate) measureChunk(chunk chunk) (summary tensorSummary) {
 		summary.hasTinyDifference = summary.hasTinyDifference || squaredNorm < minSquaredNorm &&
 			tensor.DType == safetensors.F64 &&
 			slices.ContainsFunc(differences, func(difference float64) bool { return difference != 0 })
+		if mayHaveSentinel(squaredNorm) {
+			summary.values.addSentinels(differences, trained)
+		}
 		summary.values.addTile(differences, trained, tensor.isPacked)
 	})
 	return summary
