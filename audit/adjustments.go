@@ -17,7 +17,7 @@ const firstMeasuringProtocol = 6
 type adjustments struct {
 	// WeightCap is that of the roster.
 	WeightCap uint32
-	// Counts has only the fields that AddContribution sets.
+	// Counts has only the fields that AddContribution sets, and IsRepeated once the round has ended.
 	Counts auditlog.RoundResult
 }
 
@@ -39,6 +39,7 @@ func (state *ledgerState) checkAdjustments(result *auditlog.RoundResult) error {
 		return fmt.Errorf("round %d states %v contributions that are clipped, weight-capped and weight-raised, "+
 			"but has %v", result.Round, stated, actual)
 	}
+	state.Adjustments.Counts.IsRepeated = result.IsRepeated
 	minClippedCount := 0
 	if state.RoundProtocol < firstMeasuringProtocol {
 		minClippedCount = 2

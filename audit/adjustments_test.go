@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"errors"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -61,5 +63,23 @@ func TestCountsOfClippedUpdatesAndChangedWeightsAreVerified(t *testing.T) {
 				requireError(t, err, nil, test.expectedError)
 			}
 		})
+	}
+}
+
+func TestOnlyATaskAfterARepeatedRoundKeepsItsConfiguration(t *testing.T) {
+	for _, isRepeated := range []bool{false, true} {
+		study := &studyState{
+			Configuration: map[string]string{"rate": "2"}, TaskConfiguration: map[string]string{"rate": "1"},
+		}
+		state := &ledgerState{
+			RoundProtocol: firstMeasuringProtocol, Studies: map[membership.StudyID]*studyState{0: study},
+		}
+		task := &auditlog.Task{Header: auditlog.Header{Round: 1}, Task: 2, KeepsConfiguration: true}
+		err := errors.Join(
+			state.checkAdjustments(&auditlog.RoundResult{Outcome: auditlog.OutcomeAborted, IsRepeated: isRepeated}),
+			state.recordTask(task))
+		if (err == nil) != isRepeated || study.TaskConfiguration["rate"] != "1" {
+			t.Errorf("isRepeated=%t: the task has %v with error %v", isRepeated, study.TaskConfiguration, err)
+		}
 	}
 }

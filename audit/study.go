@@ -116,6 +116,11 @@ func (state *ledgerState) recordTask(task *auditlog.Task) error {
 	switch {
 	case study == nil:
 		return fmt.Errorf("study %d has a task, but does not exist", task.Study)
+	case task.KeepsConfiguration:
+		if !state.Adjustments.Counts.IsRepeated || task.Study != state.RoundStudy || task.Task != task.Round+1 {
+			return fmt.Errorf("task %d of study %d keeps a configuration, expected that only after its repeated round",
+				task.Task, task.Study)
+		}
 	case task.Task == task.Round+1:
 		study.TaskConfiguration = study.Configuration
 	case task.Task != 0 && task.Task != study.Task:

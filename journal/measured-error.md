@@ -50,6 +50,26 @@ Requested digits follow the metrics in an update, and their number is fixed at t
 | Validators snap any value near 0 | Rejected on paper. It needs a large global value, or it adds a bias to every small weight. A BF16 network hits an exact 0 by chance in each round, so each would have needed digits |
 | **A member that sends 0 aims beyond it** | Chosen. If all do, the sum crosses zero despite its rounding, and `stopAtZero` ends it there. A first version shifted by a whole unit and doubled the window, which broke the documented bound for each element. Up to 144 members now round away from zero, so the window grows only above 36, and at most doubles |
 
+## Cost
+
+100 million F32 parameters in 100 tensors, 4 workstations, through the encoder without masks, on five shared cores at a load near 100. Each figure is one run.
+
+| Model | Repetitions in two rounds | Integers in an update | Encoding | Applying |
+|---|---|---|---|---|
+| Weights with steps of 10⁻⁴ | 0 | 100,000,101 | 0.18 and 0.12 s | 0.16 and 0.12 s |
+| A third each of weights and Adam's two moments | 1 | 265,000,101 | 0.97 and 1.11 s | 0.19 and 0.21 s |
+
+On one core, `BenchmarkRound` encodes 100 million elements in 0.40, 0.48 and 0.50 s, for 0.19, 0.17 and 0.24 s before, in alternating runs. Applying takes 0.12 to 0.15 s, for 0.12 to 0.13 s.
+Storing a held update of 400 MB takes 0.53 to 0.62 s, beside the masking.
+
+With 240 workstations and 6 rounds on the digits data set, a BatchNorm network and a BF16 one had no flag and no repetition. The former, packed, had one repetition in each of its first two rounds.
+
+## Left
+
+- A tensor with both signs has only the bound on its norm, apart from a diagonal. Its values cannot be told from the weights of dead channels, which decay over as many decades and need nothing.
+- The flag is conservative. One site whose few changed values have one sign by chance can set it, mostly in a first round from zeros.
+- A round with many digits has longer uploads, and nothing compares them with `submit_timeout`.
+
 ## Repetitions end
 
 A repetition moves each level at once to the (f+1)-th largest report, and each digit count up to it. With equal reports the next decision finds nothing finer, except that the digits may follow a second time, since they depend on the level.

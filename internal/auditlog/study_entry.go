@@ -60,4 +60,6 @@ type Task struct {
 	TaskDigest wire.Digest `json:"task_digest"`
 	// PreviousRound is the last round of Study, or 0.
 	PreviousRound uint64 `json:"previous_round,omitempty"`
+	// KeepsConfiguration marks a new task that repeats the ended round, whose configuration has since been changed.
+	KeepsConfiguration bool `json:"keeps_configuration,omitempty"`
 }

@@ -103,7 +103,8 @@ func (update *update) describeClipping(formats TensorFormats) Clipping {
 			clipping.TensorFactors[tensor.Name] = tensor.factor
 		}
 	}
-	clipping.IsUntallied = len(clipping.UnresolvedTensors) > 0 && update.manifest.countErrorTallies(update.encoding) == 0
+	clipping.IsUntallied = len(clipping.UnresolvedTensors) > 0 &&
+		update.manifest.countErrorTallies(update.encoding) == 0
 	clipping.Norm = math.Sqrt(squaredNorm)
 	clipping.Levels = update.manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
 		return ComputeNormLevel(update.tensors[tensorIndex].computeLevelNorm())

@@ -25,11 +25,11 @@ func (state *State) repeatRound() {
 	})
 }
 
-// isRepeatedBy reports whether the next round of the ended round's study, which is next, takes the same updates.
+// isRepeatedBy reports whether next is the ended round's study, and its next round takes the same updates.
 func (state *State) isRepeatedBy(next StudyView) bool {
 	// A new model or a rollback resets RepetitionCount, which is 0 before protocol 6.
-	return state.Result.IsRepeated && next.RepetitionCount > 0 && !next.Membership.Settings.IsDifferential() &&
-		next.Membership.TermsDigest == state.Study.TermsDigest
+	return state.Result.IsRepeated && next.Membership.GetID() == state.Study.GetID() && next.RepetitionCount > 0 &&
+		!next.Membership.Settings.IsDifferential() && next.Membership.TermsDigest == state.Study.TermsDigest
 }
 
 // getAdjustedWeight returns auditlog.Contribution.Weight for workstation, which is on the roster.

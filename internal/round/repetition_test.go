@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
@@ -32,6 +33,19 @@ func TestRepetitionHasItsDigitsAndWaitsForNoTrainingTime(t *testing.T) {
 	ledger.publishRound(1)
 	requireEqual(t, "the next training time", ledger.GetCheckInStart().Latest, 24*time.Hour)
 	requireEqual(t, "RepetitionCount", ledger.StudyState.RepetitionCount, 0)
+}
+
+func TestRepetitionKeepsTheConfigurationOfItsUpdates(t *testing.T) {
+	ledger := newLungLedger(t, newTimedSettings("24h"))
+	previous := ledger.StudyState.Task.Configuration["rate"]
+	ledger.repeatRound(func() {
+		change := governance.Change{Kind: governance.SetConfiguration, Study: 1, Settings: values{"rate": "77"}}
+		ledger.approveChange(0, change)
+	})
+	requireEqual(t, "the rate of the repetition", ledger.StudyState.Task.Configuration["rate"], previous)
+	requireEqual(t, "KeepsConfiguration", findLast[auditlog.Task](ledger, "task").KeepsConfiguration, true)
+	ledger.publishRound(1)
+	requireEqual(t, "the rate of the next task", ledger.StudyState.Task.Configuration["rate"], "77")
 }
 
 func TestRepetitionWithAnotherModelHasItsTrainingTime(t *testing.T) {

@@ -75,9 +75,6 @@ func (state *State) scheduleStudy(view StudyView, isHalted bool) {
 		// The trainers' runs have ended with the round, and they wait for a higher number. That alone ends no backoff.
 		state.updateTask(view, true, isHalted)
 	}
-	if isOwnRound && state.isRepeatedBy(view) {
-		view.Task.Due.Delay = min(view.Task.Due.Delay, repetitionDelay)
-	}
 	if view.Task.Digest != previousDigest {
 		state.logTask(view)
 	}

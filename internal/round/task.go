@@ -1,6 +1,8 @@
 package round
 
 import (
+	"maps"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -11,7 +13,7 @@ import (
 type Task struct {
 	// Number is protocol.Opening.Task.
 	Number uint64 `cbor:",omitempty"`
-	// Configuration was the study's when the task was issued.
+	// Configuration was the study's when the task, or the one that it repeats, was issued.
 	Configuration membership.Configuration `cbor:",omitempty"`
 	// Due is the end of the training time.
 	Due DueTime `cbor:",omitzero"`
@@ -68,6 +70,10 @@ func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) {
 			Number: state.Domain.Round + 1, Configuration: members.Configuration,
 			Due: DueTime{state.UnixMillis, members.Settings.TrainingTime},
 		}
+		if task.Number != 0 && state.isRepeatedBy(view) {
+			view.Task.Configuration = task.Configuration
+			view.Task.Due.Delay = min(view.Task.Due.Delay, repetitionDelay)
+		}
 		view.Task.ContentDigest = view.computeContentDigest(ledger)
 	}
 	view.Task.IsHalted = isHalted && canTrain
@@ -79,5 +85,7 @@ func (state *State) logTask(view StudyView) {
 	view.Task.EntryIndex = state.appendEntry(auditlog.Task{
 		Header: state.newHeader(auditlog.TypeTask), Study: view.Membership.GetID(), Task: view.Task.Number,
 		TaskDigest: view.Task.Digest, PreviousRound: view.Schedule.PreviousRound,
+		KeepsConfiguration: view.Task.Number == state.Domain.Round+1 &&
+			!maps.Equal(view.Task.Configuration, view.Membership.Configuration),
 	})
 }
