@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Wrong model files that still pass](model-files-that-pass.md) | |
 | [Simulating deletions, halts and changes of studies](simulating-changes-of-studies.md) | |
 | [Access and acceptances that outlast a decision](remaining-access.md) | |
 | [Measured error](measured-error.md) | |
@@ -222,6 +223,25 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A zero that all sites sent was not zero](bug-zeros-were-not-exact.md) | |
+| [An element of 10⁻³⁰ got 0.07% of its step](bug-tiny-value-lost-its-step.md) | |
+| [A tensor of values near 10⁻²⁵ stayed zero](bug-tensor-in-a-small-unit-stayed-zero.md) | |
+| [BatchNorm's variances were 22 times too large](bug-statistics-lost-their-digits.md) | |
+| [A signed tensor named `*running_var` lost its negative values](bug-signed-tensor-named-like-a-variance.md) | |
+| [Above 2,048 tensors, some levels never settled](bug-shared-levels-never-settled.md) | |
+| [A running minimum that started at the largest F32 value became 2·10²² instead of 70](bug-sentinel-swallowed-its-value.md) | |
+| [A repetition waited a whole `training_time`](bug-repetition-waited-for-the-training-time.md) | |
+| [One element near zero clipped a whole tensor in every round](bug-near-zero-element-clipped-its-tensor.md) | |
+| [The log stated a `norm_limit` of 2.03 in a round that moved the model by 6.01](bug-logged-norm-limit-was-too-small.md) | |
+| [After one large step, a tensor was wrong for 12 rounds](bug-levels-fell-too-slowly.md) | |
+| [A receipt that came after a repeated round's end dropped the credited update](bug-late-receipt-dropped-a-held-update.md) | |
+| [An unmasked update outlasted the next start](bug-held-update-in-plaintext.md) | |
+| [A tensor that at most f hospitals train got 5% of its step](bug-head-of-one-hospital-was-clipped.md) | |
+| [The first round turned shared Adam moments into 0](bug-first-round-lost-adam-moments.md) | |
+| [In a model's first round, one faulty workstation can overwrite a small tensor](bug-first-limits-follow-the-values.md) | |
+| [A crash before a repeated round dropped a finalized update](bug-crash-dropped-a-held-update.md) | |
+| [A new configuration dropped the updates of a repeated round](bug-configuration-dropped-held-updates.md) | |
+| [With 21 studies, half of a BF16 model's weights never moved](bug-16-bit-steps-stalled-among-studies.md) | |
 | [`audit lineage` refused every model with a kept infinity](bug-lineage-refuses-a-kept-infinity.md) | |
 | [`model export --round` refused rounds that `model list` shows](bug-export-refuses-an-installed-model.md) | |
 | [The auditor did not count a round whose close a quorum had lost](bug-auditor-omits-a-lost-release.md) | |
