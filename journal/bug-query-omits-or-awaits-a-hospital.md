@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| The last of four hospitals started its agent 50 s after its join. The only release counted 300 of 400 patients | The last join issued the task, and its round took whoever had checked in | The round aborts before its roster, which costs no budget, while a joined hospital has no check-in. That lasts until 7 days after the creation. It then waits 5 minutes for further workstations |
+| The last of four hospitals started its agent 50 s after its join. The only release counted 300 of 400 patients | The last join issued the task, and its round took whoever had checked in | The round aborts before its roster, which costs no budget, while a joined hospital has no check-in. That lasts until 7 days after the creation. It then waits for further workstations as long as three rounds' check-ins take, 2 minutes by default |
 | One decline left a query `waiting` for ever | Its signed `collusion_limit` needed all four hospitals | The ledger ends a query that cannot run. The log, `study show` and `query result` give the reason |
 | A correction of clocks ended the wait for joins | A time before the start counted as a timeout | The wait starts again at the corrected time |
 | Two overlapping exact queries each held some of their common hospitals | A join was checked only against the hospital's own consents | It is checked against those of all participants, unless the hospital has left the other query. A release ends the queries that it rules out |
@@ -12,8 +12,9 @@
 A decline is final, but a hospital that has joined and left may return within the 7 days.
 
 **Failed attempt.** Ending a query at any departure failed `simulation.TestEachKindOfStudyBesideAMember`, whose hospitals leave and return. That is their only way to pause.
+A fixed wait of 5 minutes for workstations failed `TestQueries`, where one never serves the query.
 
-**Cost.** A joined hospital whose agents stay off delays a query with noise by up to 7 days, unless it leaves, and a workstation that is off by 5 minutes. Each aborted round computes the sums again.
+**Cost.** A joined hospital whose agents stay off delays a query with noise by up to 7 days, unless it leaves, and a workstation that is off by 2 minutes. Each aborted round computes the sums again.
 
 ## Other long waits
 

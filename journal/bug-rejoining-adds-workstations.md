@@ -10,6 +10,8 @@ a hospital deleted its consent, and a key that a quorum had installed could leav
 **Fix.** The ledger stores an unsigned history with each consent. A departure keeps the names, and a former participant keeps a consent that has some.
 The command asks for `--workstations` or the new `--all-workstations` after a departure of protocol 5, and after a change of key if workstations were ever added.
 
+A model's review of the fix noted that a lead's query still started with all workstations. It now starts with the choice in the lead's study (`round.TestQueryOfALeadOffersTheChoiceInItsStudy`).
+
 **Rejected on paper.** A file in the hospital's directory is lost with a restore or a new key. Asking after each departure would break scripts that pause a hospital that way.
 
 **Cost.** The names of a departure count toward the hospital's limit for consents, until it leaves the ended study.

@@ -12,9 +12,9 @@ import (
 )
 
 // The ledger does not know the agents' own budgets, so it treats a workstation without one as absent.
-func TestRoundsAbortOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) {
+func TestTrainingPausesOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		const uploaderCount, lastRound = 2, 4
+		const uploaderCount = 2
 		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) {
 			const roundRho = differential.One / 100
 			settings.Privacy, settings.PrivacyUnit = membership.PrivacyDifferential, differential.Workstation
@@ -38,12 +38,7 @@ func TestRoundsAbortOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) {
 		if result := cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "").Result; !result.IsPublished {
 			t.Fatalf("the result of round 2 is %+v, expected a release", result)
 		}
-		for round := uint64(3); round <= lastRound; round++ {
-			result := cluster.waitForRecord(0, round, workstation.OutcomeRefused, "0 rounds remain").Result
-			if !result.IsAborted() {
-				t.Fatalf("the result of round %d is %+v, expected an abort", round, result)
-			}
-		}
+		cluster.waitForLog(hospitalCount-1, "training is paused until a quorum approves")
 	})
 }
 

@@ -122,6 +122,9 @@ func (source *modelSource) explainMissingAnswer(ctx context.Context) error {
 	if source.opening.IsEnded {
 		state = "has ended without an answer"
 	}
+	if reason := source.opening.EndReason; reason != "" {
+		state += " (" + reason + ")"
+	}
 	if source.opening.PreviousRound == 0 {
 		return fmt.Errorf("query %[1]q %[2]s and has had no round; 'fedledger study show %[1]s' lists who has joined",
 			source.studyName, state)

@@ -109,18 +109,26 @@ func writeWorkstationRecords(
 	writer, separator := bufio.NewWriter(output), "\n"
 	fmt.Fprint(writer, `{"rounds": [`)
 	states := map[string]string{}
+	budgets := map[string]*workstation.PrivacyBudget{}
 	for _, name := range names {
+		var recorded *workstation.PrivacyBudget
 		for record, err := range directory.GetStudyDirectory(name).IterateRecords(maxCount) {
 			if err != nil {
 				return err
 			}
 			removeUnitlessTotal(record.PrivacyBudget)
+			recorded = cmp.Or(record.PrivacyBudget, recorded)
 			line, err := json.Marshal(record)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(writer, "%s%s", separator, line)
 			separator = ",\n"
+		}
+		if budget, err := directory.RefreshBudget(name, recorded); err != nil {
+			return err
+		} else if budget != nil {
+			budgets[name] = budget
 		}
 		if state, err := directory.GetStudyDirectory(name).LoadStudyState(); err != nil {
 			return err
@@ -132,6 +140,10 @@ func writeWorkstationRecords(
 	if len(states) > 0 {
 		encoded, _ := json.Marshal(states) // It has only strings.
 		fmt.Fprintf(writer, ",\n\"studies\": %s", encoded)
+	}
+	if len(budgets) > 0 {
+		encoded, _ := json.Marshal(budgets) // Its floats are finite.
+		fmt.Fprintf(writer, ",\n\"privacy_budgets\": %s", encoded)
 	}
 	if len(failures) > 0 {
 		encoded, _ := json.Marshal(failures) // They have been decoded from JSON.

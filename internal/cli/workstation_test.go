@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tavora.example/fedledger/internal/wire"
 )
 
 func runWorkstationCommand(directory, name string, arguments ...string) (string, error) {
@@ -56,6 +58,22 @@ func TestWorkstationCommandsNameInvalidInput(t *testing.T) {
 		if _, err := runWorkstationCommand(directory, arguments[0], arguments[1:]...); err == nil ||
 			!strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+func TestWorkstationStatusStatesAChargeWithoutARecord(t *testing.T) {
+	directory := t.TempDir()
+	state := `{"studies":{"default":{"privacy_unit":"patient","spent_rho":"0.030556595"}},"total_rho":"0.030556595"}`
+	_, initErr := runWorkstationCommand(directory, "init", "--name", "ct", "--max-sample-count", "5")
+	writeErr := os.WriteFile(filepath.Join(directory, "privacy-budget.json"), wire.AddChecksum([]byte(state)), 0o600)
+	if initErr != nil || writeErr != nil {
+		t.Fatal(initErr, writeErr)
+	}
+	for flag, expected := range map[string]string{"--json": `"spent_epsilon":1,`, "--last=1": "epsilon 1 of"} {
+		output, err := runWorkstationCommand(directory, "status", flag)
+		if err != nil || !strings.Contains(output, expected) {
+			t.Errorf("the status with %s is %q (error %v), expected %q", flag, output, err, expected)
 		}
 	}
 }

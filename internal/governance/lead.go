@@ -142,7 +142,12 @@ func (executor *Executor) createLeadQuery(
 	if err := cmp.Or(creationErr, err); err != nil {
 		return nil, err
 	}
-	return members, nil
+	if executor.isBeforeProtocol6 {
+		return members, nil
+	}
+	query := *members.GetStudy(membership.StudyID(len(members.Studies)))
+	query.LeadStudy = terms.Study
+	return replaceStudy(members, query), nil
 }
 
 // checkLeadSettings leaves the timeouts, and all that the terms of a query do not show, to a quorum.

@@ -67,6 +67,8 @@ type StudyDetail struct {
 	Participations map[string]string `json:"participations"`
 	// Consent is the hospital's latest, which may be for earlier terms.
 	Consent membership.Consent `json:"consent,omitzero"`
+	// SourceWorkstations is the hospital's choice in the study that the query evaluates, or whose lead has created it.
+	SourceWorkstations []string `json:"source_workstations,omitempty"`
 	// OverlappingCohorts names the other studies with privacy=cohort that have a workstation of a participant.
 	OverlappingCohorts []string `json:"overlapping_cohorts,omitempty"`
 }
@@ -124,6 +126,12 @@ func newStudyDetail(view *membership.Membership, hospital string) *StudyDetail {
 	detail := &StudyDetail{
 		Terms: view.Terms, TermsDigest: view.TermsDigest, Participations: listParticipations(view),
 		Consent: view.Consents[hospital],
+	}
+	if query := view.GetQuery(); query != nil {
+		if source := view.GetStudy(cmp.Or(view.LeadStudy, query.EvaluatedStudy)); source != nil {
+			consent := source.Consents[hospital]
+			detail.SourceWorkstations, _ = consent.GetChoice()
+		}
 	}
 	isOfParticipant := map[string]bool{}
 	for _, workstation := range view.Workstations {

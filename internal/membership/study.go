@@ -37,6 +37,8 @@ type Study struct {
 	RollbackCount int `json:"-" cbor:"rollback_count,omitempty"`
 	// QueryRho is the sum of max_rho over the lead's queries, from protocol 6 on.
 	QueryRho differential.Decimal `json:"-" cbor:"query_rho,omitempty"`
+	// LeadStudy is the study whose lead has created this query, from protocol 6 on, or 0.
+	LeadStudy StudyID `json:"-" cbor:"lead_study,omitempty"`
 	// HasReleased is set by the first round that is published or fails.
 	HasReleased bool `json:"-" cbor:"released,omitempty"`
 	// IsEnded is final. A deleted study has ended, and keeps no model.

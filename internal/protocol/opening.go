@@ -51,6 +51,10 @@ type Opening struct {
 	IsPublic bool `cbor:",omitempty"`
 	// IsHalted reports that a quorum has halted the ledger for an upgrade. The opening of a round then has IsPaused.
 	IsHalted bool `cbor:",omitempty"`
+	// EndReason is that of membership.Study.
+	EndReason string `cbor:",omitempty"`
+	// IsBudgetPrepaid reports that SpentRho leaves a round, but uploads to aborted ones have exhausted the budget.
+	IsBudgetPrepaid bool `cbor:",omitempty"`
 }
 
 // GetStudyID returns the ID of the opening's study.
@@ -61,12 +65,17 @@ func (opening *Opening) GetStudyID() membership.StudyID {
 	return opening.Terms.Study
 }
 
+// IsBudgetExhausted returns that of membership.Study.
+func (opening *Opening) IsBudgetExhausted() bool {
+	return opening.IsBudgetPrepaid || opening.Settings.IsBudgetExhaustedAt(opening.SpentRho)
+}
+
 // GetMembership returns the hospitals and the study, without workstations, auditors or other studies.
 func (opening *Opening) GetMembership() *membership.Membership {
 	study := membership.Study{
 		Settings: opening.Settings, Manifest: opening.Manifest, IsPaused: opening.IsPaused || opening.IsPublic,
 		Configuration: opening.Configuration, Acceptances: opening.Acceptances,
-		IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
+		IsBudgetExhausted: opening.IsBudgetExhausted(),
 		Terms:             opening.Terms, Consents: opening.Consents, IsEnded: opening.IsEnded,
 	}
 	if study.Terms != nil {

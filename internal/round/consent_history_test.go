@@ -98,3 +98,10 @@ func TestEnrollmentThatBringsBackAKeyWidensEachConsent(t *testing.T) {
 		requireEqual(t, "the count after "+name, ledger.getShownConsent().History.WideningCount, test.expectedCount)
 	}
 }
+
+func TestQueryOfALeadOffersTheChoiceInItsStudy(t *testing.T) {
+	ledger := newLungLedger(t, newExactSettings())
+	ledger.joinWithWorkstations(1, 1, "h1-0")
+	ledger.applyLeadChange(newLeadQuery("ages", true))
+	requireEqual(t, "the default", fmt.Sprint(ledger.GetOverview("h1", 2, 0).Study.SourceWorkstations), "[h1-0]")
+}

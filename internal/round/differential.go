@@ -146,6 +146,7 @@ func (state *State) chargeWorkstations(previous map[string]differential.Decimal)
 func (state *State) chargeBudget(next *StudyState) {
 	if budget := state.GetBudget(); budget != nil {
 		next.SpentRho = budget.SpentRho
+		next.PrepaidRhos = state.chargePrepaidRhos()
 		if state.Roster != nil && !mayHaveReleased(state.Result) {
 			next.AbortedRho = min(next.AbortedRho+budget.RoundRho, differential.MaxRho)
 		}

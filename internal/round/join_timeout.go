@@ -11,8 +11,12 @@ import (
 // release. An exact query needs them all, and waits that long for the return of one that has left.
 const joinTimeout = membership.Duration(7 * 24 * time.Hour)
 
-// workstationTimeout is how long it then waits for the other workstations, once each hospital has had a check-in.
-const workstationTimeout = membership.Duration(5 * time.Minute)
+// getWorkstationTimeout returns how long it then waits for the other workstations, once each hospital has had a
+// check-in. A hospital may have some that never serve the query.
+func getWorkstationTimeout(settings *membership.Settings) membership.Duration {
+	const attemptCount = 3
+	return attemptCount * (settings.TrainingTime + settings.CheckInTimeout)
+}
 
 // findAbsentHospital returns a hospital that takes part in the round but has no check-in, or "".
 func (state *State) findAbsentHospital() string {
@@ -45,7 +49,7 @@ func (state *State) checkQueryAttendance() error {
 		if state.Directory.GetEligibleHospital(uint32(id)) >= 0 && state.CheckIns[uint32(id)] == nil &&
 			!state.isExcluded(workstation.Hospital) {
 			return fmt.Errorf("workstation %q has not checked in; the query waits up to %v for all that have joined",
-				workstation.Name, workstationTimeout)
+				workstation.Name, getWorkstationTimeout(&state.Study.Settings))
 		}
 	}
 	return nil
@@ -64,7 +68,7 @@ func (state *State) updateJoinDue(view StudyView, isNew bool) {
 		due.SinceUnixMillis = min(due.SinceUnixMillis, state.UnixMillis)
 		if study.GetID() == state.Study.GetID() && *due == (DueTime{}) && len(state.CheckIns) > 0 &&
 			state.Roster == nil && state.findAbsentHospital() == "" {
-			*due = DueTime{state.UnixMillis, workstationTimeout}
+			*due = DueTime{state.UnixMillis, getWorkstationTimeout(&study.Settings)}
 		}
 	}
 	if view.JoinDue.GetRemaining(state.UnixMillis) == 0 {

@@ -24,6 +24,7 @@ func (state *State) GetOverview(hospital string, id membership.StudyID, proposal
 	overview.Model = view.Model
 	overview.SpentRho = view.SpentRho
 	overview.AbortedRho = view.AbortedRho
+	overview.PrepaidRho = view.getMaxPrepaidRho()
 	overview.EnrolledCounts = view.Membership.CountEnrolledWorkstations()
 	for _, view := range state.Snapshot.ListStudies() {
 		// A hospital sees its consent at once, although that takes effect in the next round.

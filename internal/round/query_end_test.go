@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // requireEndReason requires that study id goes on if expected is empty, and has otherwise ended for that reason.
@@ -17,6 +18,8 @@ func (ledger *studyLedger) requireEndReason(id membership.StudyID, expected stri
 	summary := ledger.getStudy(id).Summarize("h0")
 	requireText(ledger.t, "the reason in the summary", summary.Reason, expected)
 	requireEqual(ledger.t, "the end", summary.State == governance.StudyEnded, expected != "")
+	task, _ := wire.Decode[protocol.Opening](ledger.Snapshot.EncodeTask(id))
+	requireEqual(ledger.t, "the reason in the task", task.EndReason, summary.Reason)
 }
 
 func TestQueryThatCannotRunEndsWithItsReason(t *testing.T) {
@@ -104,8 +107,8 @@ func TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined(t *testing.T) {
 		"late hospital":        {{0, "h3", `"h3" has joined`}, {6 * day, "h3", `"h3" has joined`}, {0, "", ""}},
 		"hospital that is off": {{0, "h3", `"h3" has joined`}, {7 * day, "h3", ""}},
 		"late workstation": {
-			{0, "h3", `"h3" has joined`}, {day, "h3-1", `"h3-1" has not`}, {4 * time.Minute, "h3-1", `"h3-1" has not`},
-			{time.Minute, "h3-1", ""},
+			{0, "h3", `"h3" has joined`}, {day, "h3-1", `"h3-1" has not`}, {89 * time.Second, "h3-1", `"h3-1" has not`},
+			{time.Second, "h3-1", ""},
 		},
 	} {
 		ledger := newStudyLedger(t, 7, 0, 2)

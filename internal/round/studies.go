@@ -70,6 +70,7 @@ func (state *State) carryStudy(next *Snapshot, id membership.StudyID, replacemen
 	if view.Membership.IsEnded {
 		view.JoinDue = DueTime{}
 		view.Schedule.WorkstationDue = DueTime{}
+		view.PrepaidRhos = nil
 	}
 	if next.isScheduled() || view.Task.Digest != (wire.Digest{}) {
 		state.scheduleStudy(view, next.IsHalted)
@@ -94,7 +95,7 @@ func (state *State) advanceStudy(next *StudyState) {
 func (state *State) updateStudyRecord(next *Snapshot, view StudyView) {
 	stored := next.Membership.GetStudy(view.Membership.GetID())
 	study := *stored
-	study.IsBudgetExhausted = study.Settings.IsBudgetExhaustedAt(view.SpentRho)
+	study.IsBudgetExhausted = view.isBudgetExhausted()
 	if reason := state.findEndReason(next, view); reason != "" {
 		study.IsEnded = true
 		study.EndReason = reason

@@ -46,6 +46,9 @@ type StudyState struct {
 	Task     Task     `cbor:",omitzero"`
 	// JoinDue is zero unless the study is a query with noise that still waits for each participant's answer.
 	JoinDue DueTime `cbor:",omitzero"`
+	// PrepaidRhos holds, by workstation ID, the least that each has spent beyond SpentRho, if that is not 0. It is
+	// immutable.
+	PrepaidRhos map[uint32]differential.Decimal `cbor:",omitempty"`
 }
 
 // StudyView is one study between two rounds. The caller must not modify it.
@@ -106,6 +109,8 @@ func (view StudyView) newOpening(domain wire.Domain) protocol.Opening {
 	if count := len(view.Models); count > 0 {
 		opening.AppliedRoundCount = view.Models[count-1].AppliedRoundCount
 	}
+	opening.EndReason = study.EndReason
+	opening.IsBudgetPrepaid = study.IsBudgetExhausted && !study.Settings.IsBudgetExhaustedAt(view.SpentRho)
 	if view.Task.Number != 0 {
 		opening.Configuration = view.Task.Configuration
 	}

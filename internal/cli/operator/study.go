@@ -7,6 +7,7 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -54,12 +55,15 @@ func (client *Client) GetStudyName() string {
 	return cmp.Or(client.studyName, membership.FoundingStudyName)
 }
 
-// GetChosenWorkstations returns the Consent.Workstations that add none to the hospital's own last choice for study.
+// GetChosenWorkstations returns the Consent.Workstations that add none to the hospital's own last choice for study
+// or, before the first, for the study from which that query comes.
 func (client *Client) GetChosenWorkstations(study *governance.StudyDetail) ([]string, error) {
 	const remedy = "expected --workstations NAMES or --all-workstations"
 	previous := &study.Consent
 	names, isKnown := previous.GetChoice()
 	switch {
+	case previous.Key == identity.PublicKey{} || previous.History.IsDeclined:
+		return study.SourceWorkstations, nil
 	case !isKnown:
 		return nil, fmt.Errorf("the ledger has not kept with which workstations the hospital had joined study %q "+
 			"before it left; %s", study.Terms.Name, remedy)

@@ -80,7 +80,7 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 	hospital := opening.Hospitals[membership.FindHospital(opening.Hospitals, source.Hospital)]
 	study := membership.Study{
 		Settings: opening.Settings, Acceptances: opening.Acceptances,
-		IsBudgetExhausted: opening.Settings.IsBudgetExhaustedAt(opening.SpentRho),
+		IsBudgetExhausted: opening.IsBudgetExhausted(),
 	}
 	switch obstacle := study.DescribePrivacyObstacle(source.Hospital); {
 	case obstacle != "":

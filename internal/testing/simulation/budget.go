@@ -183,3 +183,29 @@ func (history *history) checkNoise(round *roundHistory) {
 		history.world.fail("round %d releases a sum with rho=%g, expected at most %v", opening.Round, rho, roundRho)
 	}
 }
+
+// countPayingHospitals counts the joined hospitals with a workstation whose credited uploads leave it a round of the
+// budget. isAnyUnable reports that some workstation has none left.
+func (study *studyHistory) countPayingHospitals(isJoined map[string]bool) (count int, isAnyUnable bool) {
+	canPay := map[string]bool{}
+	for _, workstation := range study.workstations {
+		var releaseCount, paidCount uint64
+		for _, round := range study.rounds {
+			if round.opening.Budget == nil {
+				continue
+			}
+			if round.credits[workstation] {
+				paidCount = max(paidCount, releaseCount) + 1
+			}
+			if round.hasReleasedShares {
+				releaseCount++
+			}
+		}
+		if study.Privacy == membership.PrivacyDifferential && paidCount >= study.BudgetRoundCount {
+			isAnyUnable = true
+		} else if isJoined[workstation.home.name] {
+			canPay[workstation.home.name] = true
+		}
+	}
+	return len(canPay), isAnyUnable
+}
