@@ -223,6 +223,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [After an aborted round, a study with noise never ended](bug-aborts-keep-a-private-study-active.md) | |
 | [A zero that all sites sent was not zero](bug-zeros-were-not-exact.md) | |
 | [An element of 10⁻³⁰ got 0.07% of its step](bug-tiny-value-lost-its-step.md) | |
 | [A tensor of values near 10⁻²⁵ stayed zero](bug-tensor-in-a-small-unit-stayed-zero.md) | |
