@@ -34,4 +34,23 @@ var consentBugs = []bug{{
 	name: "consent: the first key of a study is trusted", file: "client/submission/task.go",
 	original: "!consent.History.IsByLaterKey", replacement: "true",
 	detectors: []string{"client/submission.TestReplacedKeyWidensNoConsentOfALaterHospital"},
+}, {
+	name: "consent: an enrollment brings back a workstation", file: "governance/consent.go",
+	original: "consent.History.WideningCount++", replacement: "",
+	detectors: []string{"round.TestEnrollmentThatBringsBackAKeyWidensEachConsent"},
+}, {
+	name: "epsilon: aborted uploads are free", file: "round/differential.go",
+	original: "next.PrepaidRhos = state.chargePrepaidRhos()", replacement: "",
+	detectors: []string{"round.TestStudyPausesOnceTooFewWorkstationsCanPay"},
+}, {
+	name: "query: the release omits a hospital", file: "round/roster.go",
+	original: "state.checkQueryAttendance(); err != nil", replacement: "state.checkQueryAttendance(); false",
+	detectors: []string{"round.TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined"},
+}, {
+	name: "query: a workstation forgets its releases", file: "../workstation/client.go",
+	original: "client.recordRelease(entry)", replacement: "",
+	detectors: []string{
+		"../workstation.TestLostExactQueryAdmitsNoOtherCohort",
+		"../workstation.TestLostReleaseOfACohortAdmitsNoOtherWeight",
+	},
 }}
