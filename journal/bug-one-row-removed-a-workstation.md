@@ -16,7 +16,7 @@ The log named the absent workstation, and the query's author chooses the bounds,
 | A sum beyond 64 bits | It saturates |
 | Invalid bytes in CSV or Parquet, a lone surrogate, a list or an integer of 5,000 digits in a frame | Missing |
 | Removing a repeated ID from a Parquet column of views, or decoding a UUID, as a second trial found | The schema alone converts each column to a plain type first |
-| A wrong number of cells | The line is ignored. Counting it would count each fragment of a note with unquoted line breaks |
+| A wrong number of cells | The line is ignored. Counting it would count each fragment of a note with unquoted line breaks. R's row names give every line one cell more, so those are removed instead |
 | An unclosed quote | That line is read alone, and the reader starts again after it |
 | `pandas.factorize` lets a first `True` stand for every 1, and ends a string at a NUL | Cells are told apart by their texts |
 

@@ -1,6 +1,7 @@
 """Divides the lines of a CSV file into rows, with the reader of the standard library."""
 
 import csv
+import re
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -9,6 +10,8 @@ from fedledger._sums import NO_DELIMITER, DataError, normalize_text, report_prob
 
 _DELIMITERS = ",;\t|"
 _MAX_CELL_LENGTH = (1 << 31) - 1
+# R's write.table starts each row with its number, for which the header has no cell.
+_ROW_NAME_PATTERN = re.compile(r'"[0-9]+"')
 _QUOTING_ADVICE = "give --quoting none if quotes are plain text in this file"
 
 Row = tuple[int, list[str]]
@@ -130,10 +133,14 @@ class RowReader:
             problem += f"number of cells; {_QUOTING_ADVICE}"
             self._add_problem(problem, "the line is read alone" if cells else "the line is ignored")
         elif len(quoted_cells) != len(self.names) and not is_text:
-            if cells is None and len(quoted_cells) > len(self.names) and not any(quoted_cells[len(self.names) :]):
+            if len(quoted_cells) == len(self.names) + 1 and self.has_quoted_header() and _ROW_NAME_PATTERN.match(line):
+                cells = quoted_cells[1:]
+            elif cells is None and len(quoted_cells) > len(self.names) and not any(quoted_cells[len(self.names) :]):
                 cells = quoted_cells[: len(self.names)]
             problem = f"Row #{number}: Expected {len(self.names)} columns, got {len(quoted_cells)}"
-            self._add_problem(problem, "surplus delimiters are ignored" if cells else "the row is ignored")
+            self._add_problem(
+                problem, "a row name or surplus delimiters are ignored" if cells else "the row is ignored"
+            )
         return cells
 
     def _create_reader(self, lines: Iterable[str], has_quoting: bool, *, is_strict: bool = False) -> Any:

@@ -30,9 +30,11 @@ from fedledger._task import Outcome, Task
 __all__ = ["DataError", "answer_query", "evaluate_model", "send_rows"]
 
 
-def answer_query(frame: pd.DataFrame, directory: str | os.PathLike[str] | None = None) -> None:
-    """Answer the agent's query from `frame`. `directory` is as in `receive_tasks`."""
-    run_trainer(lambda task: send_rows(task, frame), directory, restart_timeout=None)
+def answer_query(
+    frame: pd.DataFrame, directory: str | os.PathLike[str] | None = None, *, decimal_mark: str | None = None
+) -> None:
+    """Answer the agent's query from `frame`. `receive_tasks` describes `directory`, and `send_rows` the mark."""
+    run_trainer(lambda task: send_rows(task, frame, decimal_mark=decimal_mark), directory, restart_timeout=None)
 
 
 def evaluate_model(predict: Callable[[Task], pd.DataFrame], directory: str | os.PathLike[str] | None = None) -> None:

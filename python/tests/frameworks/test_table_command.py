@@ -171,6 +171,13 @@ def test_noisy_query_clamps_numbers_and_counts_other_values_as_missing(caplog: p
     assert "row 2: the value is '301', expected 0 to 300 (invalid rows: 2)" in caplog.text
 
 
+def test_noisy_query_reads_rows_with_the_row_names_of_r() -> None:
+    query = create_query(has_noise=True)
+    assert run_command('"weight","died"\n"1",70,0\n"2",80,1\n', query) == run_command(
+        "weight,died\n70,0\n80,1\n", query
+    )
+
+
 def test_sum_of_too_many_rows_saturates(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_sums, "_MAX_CHUNK_LENGTH", 1)
     query = create_query(has_noise=True, weight={"source": "weight", "max": 1 << 31, "edges": [1, 2]})
