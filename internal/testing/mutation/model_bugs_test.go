@@ -26,6 +26,10 @@ var modelBugs = []bug{{
 	original: "noise[position], summedDigitBits)", replacement: "0, summedDigitBits)",
 	detectors: []string{"model.TestSummedDigitsHideHowTheTotalIsDivided"},
 }, {
+	name: "a row beyond max_rows removes its workstation from a query with noise", file: "model/summed.go",
+	original: "magnitude > remainder && !manifest.hasNoisySums()", replacement: "magnitude > remainder",
+	detectors: []string{"model.TestRowBeyondMaxRowsMovesNoisySumsByAtMostOneRow"},
+}, {
 	name: "each tensor of a query spends the whole privacy budget", file: "model/summed.go",
 	original: "math.Sqrt(float64(len(manifest.listSumTensors())))", replacement: "math.Sqrt(1)",
 	detectors: []string{"model.TestNoisySumsHaveTheStatedSensitivityAndDeviation"},
