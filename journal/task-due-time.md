@@ -25,6 +25,8 @@ All were judged by argument, and only the last was built.
 - **A restart continues the saved time,** without the downtime, and f+1 peers then correct it. The saved wall-clock time only limits that correction, so that the earlier promise holds.
 - **The workstation also counts from its request,** and repeats one that took over 0.25 s, as a long poll does. Through another hospital's validator it takes the median of 2f+1.
 
+A model's trial of the first version found two faults: [tasks with the same agreed time](bug-frozen-agreed-time-removes-the-training-time.md) and [halts](bug-halt-uses-up-the-training-time.md).
+
 ## Cost and limits
 
 - For each task with a training time, each validator asks the others two or three times, and so does a gateway with a waiting workstation. A task without one costs nothing.
@@ -40,3 +42,6 @@ All were judged by argument, and only the last was built.
 and check-in must last `check_in_timeout` longer than both that time and the study's setting whenever one is missing.
 Two failures of the first sweeps were errors of that check: a time that had already passed, and a workstation that had checked in before it trained again.
 With hours, the limit on events failed, because each tick cancels a timer for the deadline and the simulator counted all of them at that moment. It no longer counts canceled timers.
+
+The final sweeps passed 222 schedules, of which 12 had up to 3 hours. With `--stalls`, 2 of 20 more missed the limit on progress, in a combination that no regular sweep has.
+In the one that was traced, seed 17, the due time was right, but two validators that restarted every 2 s counted only three quarters of the round's age and less of its grace period.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/workstation"
@@ -47,5 +48,24 @@ func TestLateStartOfATrainerCostsFewRounds(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestPunctualTrainerOfAWithdrawnTaskGetsTheNextOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		settings := map[string]string{"training_time": "40s", "check_in_timeout": "2s"}
+		cluster.createStudy(membership.Plan{Name: "lung"}, settings, nil, 0, 1, 2, 3)
+		cluster.startStudyWorkstations("lung", 1, 2, 3)
+		cluster.startStudyAgent(0, Options{Study: "lung"})
+		cluster.startDeadlineTrainer("lung", 5*time.Second)
+		time.Sleep(5 * time.Second)
+		cluster.submitLeadChange("lung", governance.PauseTraining)
+		cluster.waitForState(0, "lung", statePaused)
+		cluster.submitLeadChange("lung", governance.ResumeTraining)
+		expected := cluster.waitForCredits(1, "lung", 1)[0].Round
+		if actual := cluster.waitForCredits(0, "lung", 1)[0].Round; actual != expected {
+			t.Errorf("the first credit is in round %d, expected %d", actual, expected)
+		}
 	})
 }

@@ -46,7 +46,7 @@ type runTimer struct {
 	// durations holds those of the last two runs that returned a model, in time or not. A run that stopped at its
 	// task's deadline has 0, because it would also have stopped at an earlier one.
 	durations [2]time.Duration
-	// wasLate reports that the last model came after the end of its task.
+	// wasLate reports that the last model came after the end of its task, and after its deadline.
 	wasLate bool
 	// hasFinishedRun is false before the first model. isInAdvance is that of the task in progress.
 	hasFinishedRun, isInAdvance bool
@@ -74,7 +74,7 @@ func (timer *runTimer) finishRun(round uint64, isLate bool) {
 		timer.durations[0] = duration
 	}
 	timer.hasFinishedRun = true
-	timer.wasLate = isLate
+	timer.wasLate = isLate && time.Now().After(timer.deadline) // Its task may have been withdrawn.
 }
 
 // canFinish reports whether a run that starts now may end before uploadDeadline, which is nil until the roster is

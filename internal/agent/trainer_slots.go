@@ -21,12 +21,18 @@ type trainerSlots struct {
 	running chan struct{}
 
 	mutex sync.Mutex
-	// contenders holds, for each study with a training time, until when it is expected to compete for a slot.
-	contenders map[string]time.Time
+	// contenders holds the studies with a training time, except for queries, which run only once.
+	contenders map[string]contender
+}
+
+// contender is a study that is expected to compete for a slot until expiresAt.
+type contender struct {
+	trainingTime time.Duration
+	expiresAt    time.Time
 }
 
 func newTrainerSlots(count int) *trainerSlots {
-	return &trainerSlots{running: make(chan struct{}, count), contenders: map[string]time.Time{}}
+	return &trainerSlots{running: make(chan struct{}, count), contenders: map[string]contender{}}
 }
 
 // isNeededBy is false for statistics. They need no GPU, and their one round would miss each workstation that trains at
@@ -53,12 +59,16 @@ func (slots *trainerSlots) acquire(ctx context.Context) (hasWaited bool, err err
 
 func (slots *trainerSlots) release() { <-slots.running }
 
-// acquireShare is acquire for a task with a training time. It returns the task's due time, or the end of the study's
-// share of its training time if that is earlier, because a trainer may use all the time that it gets.
+// acquireShare is acquire for a task with a training time. It returns the task's due time, or the end of its turn if
+// that is earlier, because a trainer may use all the time that it gets. All turns fit the shortest training time.
 func (slots *trainerSlots) acquireShare(ctx context.Context, source *workstation.Task) (deadline time.Time, err error) {
-	slots.mutex.Lock()
-	slots.contenders[source.GetStudy()] = source.GetDueTime().Add(nextTaskAllowance)
-	slots.mutex.Unlock()
+	if source.GetQuery() == nil {
+		slots.mutex.Lock()
+		slots.contenders[source.GetStudy()] = contender{
+			source.GetTrainingTime(), source.GetDueTime().Add(nextTaskAllowance),
+		}
+		slots.mutex.Unlock()
+	}
 	if _, err := slots.acquire(ctx); err != nil {
 		return time.Time{}, err
 	}
@@ -66,14 +76,18 @@ func (slots *trainerSlots) acquireShare(ctx context.Context, source *workstation
 	defer slots.mutex.Unlock()
 	now := time.Now()
 	contenderCount := 0
-	for _, until := range slots.contenders {
-		if until.After(now) {
+	minTrainingTime := source.GetTrainingTime()
+	for _, other := range slots.contenders {
+		if other.expiresAt.After(now) {
 			contenderCount++
+			minTrainingTime = min(minTrainingTime, other.trainingTime)
 		}
 	}
-	turnCount := max(1, (contenderCount+cap(slots.running)-1)/cap(slots.running))
-	share := source.GetTrainingTime() / time.Duration(turnCount)
-	return now.Add(min(share, source.GetDueTime().Sub(now))), nil
+	turnCount := (contenderCount + cap(slots.running) - 1) / cap(slots.running)
+	if turnCount <= 1 || source.GetQuery() != nil {
+		return source.GetDueTime(), nil
+	}
+	return now.Add(min(minTrainingTime/time.Duration(turnCount), source.GetDueTime().Sub(now))), nil
 }
 
 // withdraw ends the share of a study that has no task to train.

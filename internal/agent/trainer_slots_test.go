@@ -91,3 +91,34 @@ func TestStudiesThatShareATrainerSlotShareItsTime(t *testing.T) {
 		trainers.Wait()
 	})
 }
+
+func TestLongerStudyTakesNoRoundOfAShorterOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startTwoStudies(t, "90s", "12s")
+		cluster.startDeadlineTrainer("heart", 0)
+		cluster.waitForCredits(0, "heart", 1)
+		cluster.startDeadlineTrainer("lung", 0)
+		cluster.waitForCredits(0, "lung", 1)
+		cluster.waitForCredits(0, "lung", 2)
+		if lost := cluster.listRecords(0, "heart", OutcomeAbsent); len(lost) > 0 {
+			t.Errorf("the shorter study has lost a round: %s", lost[0].Reason)
+		}
+	})
+}
+
+// startDeadlineTrainer starts a trainer of workstation 0 that sends lead before each deadline, and not earlier.
+func (cluster *studyCluster) startDeadlineTrainer(study string, lead time.Duration) {
+	client := cluster.connectTrainer(0, study)
+	cluster.startInBackground(func(ctx context.Context) error {
+		for number := uint64(0); ; {
+			fetched, header, err := client.fetchTask(ctx, number)
+			if err != nil {
+				return nil
+			}
+			number = fetched
+			deadline, _ := strconv.ParseInt(header.Get("Fedledger-Deadline"), 10, 64)
+			time.Sleep(time.Until(time.Unix(deadline, 0)) - lead)
+			_, _ = client.sendUpdate(ctx, number, encodeModel("", 1, 1))
+		}
+	})
+}

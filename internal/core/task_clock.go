@@ -43,11 +43,14 @@ type TaskClock struct {
 	pollInterval time.Duration
 }
 
-// TaskID names a task by its study and its agreed due time.
+// TaskID names one training time of a task. Number is needed because the agreed time can stand still.
 type TaskID struct {
-	_     struct{} `cbor:",toarray"`
-	Study membership.StudyID
-	Due   round.DueTime
+	_      struct{} `cbor:",toarray"`
+	Study  membership.StudyID
+	Number uint64
+	Due    round.DueTime
+	// IsHalted marks a time that does not run. Agents restart during a halt, so the whole time follows its end.
+	IsHalted bool
 }
 
 // taskTime is what this process knows about the due time of one task.
@@ -88,7 +91,11 @@ func (clock *TaskClock) RecordTasks(committee *identity.Committee, references []
 	clock.committee = committee
 	clock.tasks = map[membership.StudyID]*taskTime{}
 	for _, reference := range references {
-		id := TaskID{Study: reference.Study, Due: reference.Due}
+		id := TaskID{Study: reference.Study, Number: reference.Number, Due: reference.Due}
+		if reference.IsHalted {
+			delete(clock.restored, id)
+			id.IsHalted = true
+		}
 		if known := previous[id.Study]; known != nil && known.id == id {
 			clock.tasks[id.Study] = known
 		} else if id.Due.Delay > 0 {
@@ -108,7 +115,7 @@ func (clock *TaskClock) listTasks() []*taskTime {
 }
 
 // GetOwnTime returns the end of the training time of study at this validator, or zero if the study has none. It no
-// longer changes once isConfirmed.
+// longer changes once isConfirmed, except that it moves later during a halt.
 func (clock *TaskClock) GetOwnTime(study membership.StudyID) (dueAt time.Time, isConfirmed bool) {
 	task := clock.tasks[study]
 	if task == nil {
@@ -123,6 +130,11 @@ func (clock *TaskClock) UpdateOwnTimes() {
 	hasNewTime := false
 	for _, task := range clock.tasks {
 		if task.isConfirmed {
+			continue
+		}
+		if task.id.IsHalted {
+			task.isConfirmed = true
+			hasNewTime = true // The record must lose the time from before the halt.
 			continue
 		}
 		_, honestBound, isFound := task.confirming.estimate(clock, clock.listStatements(task, false))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -35,10 +36,15 @@ func newTaskFixture(t *testing.T) *taskFixture {
 		},
 	})
 	fixture.joined = fixture.JoinStudy(id, hospitals...)
+	fixture.prepareRound()
+	return fixture
+}
+
+// prepareRound leaves only the upload of one workstation.
+func (fixture *taskFixture) prepareRound() {
 	fixture.CheckIn(fixture.joined...)
 	fixture.Mask(fixture.joined...)
 	fixture.Upload(fixture.joined[1:]...)
-	return fixture
 }
 
 // issueTask ends the round, whose recovery takes recoveryTime.
@@ -200,4 +206,39 @@ func TestTaskWithoutATrainingTimeNeedsNoPoll(t *testing.T) {
 			t.Fatalf("validator %d is asked for a due time, expected no request", envelope.To)
 		}
 	}
+}
+
+// The agreed time does not move back by a small step, so consecutive tasks then have the same one.
+func TestCorrectionOfClocksShortensNoTrainingTime(t *testing.T) {
+	fixture := newTaskFixture(t)
+	for _, clockOffset := range []time.Duration{4 * time.Minute, 0, 0} {
+		fixture.issueTask(0)
+		for _, validator := range fixture.Validators {
+			validator.ClockOffset = clockOffset
+		}
+		fixture.restart(0, 0, 1, 2, 3)
+		fixture.RunFor(20 * time.Second)
+		fixture.prepareRound()
+	}
+	fixture.issueTask(0)
+	fixture.requireStatedTime(trainingTime, 0, memberIndex)
+}
+
+func TestHaltUsesUpNoTrainingTime(t *testing.T) {
+	fixture := newTaskFixture(t)
+	fixture.issueTask(0)
+	fixture.ApproveChange(governance.Change{Kind: governance.HaltLedger})
+	fixture.WaitUntil("the halt", func() bool { return fixture.GetSnapshot().IsHalted })
+	fixture.RunFor(2 * trainingTime)
+	fixture.restart(0, 0, 1, 2, 3)
+	fixture.issuedAt = fixture.Elapsed
+	fixture.requireStatedTime(trainingTime, 0, memberIndex)
+	fixture.RunFor(time.Minute)
+	for _, validator := range fixture.Validators[:3] {
+		validator.SubmitAction(&governance.Action{EndHalt: true})
+	}
+	fixture.WaitUntil("the end of the halt", func() bool { return !fixture.GetSnapshot().IsHalted })
+	fixture.issuedAt = fixture.Elapsed
+	fixture.requireStatedTime(trainingTime, 0, memberIndex)
+	fixture.requireCheckInEnd(trainingTime, 2*maxTimeError)
 }

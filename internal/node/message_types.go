@@ -34,7 +34,7 @@ func listMessageTypes() wire.MessageTypes {
 	// events holds those of a hospital with 10,000 workstations.
 	events := wire.Limits{MaxBytes: 4 << 20, MaxItemCount: 256 << 10}
 	// tasks holds the time of each active study and of study 0.
-	tasks := wire.Limits{MaxBytes: 8 << 10, MaxItemCount: 12 * (membership.MaxActiveStudies + 2)}
+	tasks := wire.Limits{MaxBytes: 8 << 10, MaxItemCount: 14 * (membership.MaxActiveStudies + 2)}
 	const shard, large = wire.BodyShard, wire.BodyArtifact
 	types := wire.MessageTypes{
 		wire.KindPeerStatus:          {Decode: wire.DecodeAs[peers.Status], Limits: scalar},

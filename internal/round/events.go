@@ -28,15 +28,20 @@ type TaskReference struct {
 	_          struct{} `cbor:",toarray"`
 	Study      membership.StudyID
 	EntryIndex int64
-	Due        DueTime
+	// Number, Due and IsHalted are those of the Task.
+	Number   uint64
+	Due      DueTime
+	IsHalted bool
 }
 
 // ListTasks returns a reference for each study that has a task entry and has not ended.
 func (snapshot *Snapshot) ListTasks() (tasks []TaskReference) {
 	for _, view := range snapshot.ListStudies() {
 		if task := &view.Task; task.EntryIndex != 0 && !view.Membership.IsEnded {
-			tasks = append(tasks,
-				TaskReference{Study: view.Membership.GetID(), EntryIndex: task.EntryIndex, Due: task.Due})
+			tasks = append(tasks, TaskReference{
+				Study: view.Membership.GetID(), EntryIndex: task.EntryIndex,
+				Number: task.Number, Due: task.Due, IsHalted: task.IsHalted,
+			})
 		}
 	}
 	return tasks
