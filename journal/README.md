@@ -223,6 +223,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A halt used up the training time](bug-halt-uses-up-the-training-time.md) | |
+| [A small correction of clocks removed the training time](bug-frozen-agreed-time-removes-the-training-time.md) | |
 | [After an aborted round, a study with noise never ended](bug-aborts-keep-a-private-study-active.md) | |
 | [A zero that all sites sent was not zero](bug-zeros-were-not-exact.md) | |
 | [An element of 10⁻³⁰ got 0.07% of its step](bug-tiny-value-lost-its-step.md) | |
