@@ -25,7 +25,9 @@ func drawReports(t *rapid.T, name string, count int) (reports []HospitalReport) 
 	for range count {
 		report := HospitalReport{Levels: drawLevels(t, name, 0, 2, 2)}
 		for range report.Levels {
-			report.Formats = append(report.Formats, model.TensorFormat(rapid.Uint8().Draw(t, name)))
+			// Integers are drawn with a bias toward small ones, which would rarely have a flag.
+			flags := rapid.SampledFrom([]model.TensorFormat{model.FormatInexact, 0, model.FormatSigned}).Draw(t, name)
+			report.Formats = append(report.Formats, flags|model.TensorFormat(rapid.Uint8().Draw(t, name)))
 		}
 		report.AddUpdate(1, rapid.Bool().Draw(t, name))
 		reports = append(reports, report)
