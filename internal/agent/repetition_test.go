@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -13,10 +14,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
@@ -230,6 +233,38 @@ func TestUpdateOfARepeatedRoundIsHeldUntilItsCreditIsDenied(t *testing.T) {
 				t.Errorf("outcome %q: held=%+v, expected an update: %t", outcome, agent.held, isExpected)
 			}
 		}
+	})
+}
+
+// The last workstation is offline, so each check-in lasts until its timeout.
+func TestRestartDuringARepetitionKeepsTheFinalizedStep(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const runningCount = 2*hospitalCount - 1
+		cluster := newTestCluster(t, 2, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+			settings.NormLimit = 0
+		})
+		var stops []func()
+		for index := range runningCount {
+			stops = append(stops, cluster.startAgent(index))
+		}
+		var senders sync.WaitGroup
+		for index := range runningCount {
+			client := cluster.newSocketClient(index)
+			client.requireTask(t, 1)
+			senders.Go(func() { client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized) })
+		}
+		senders.Wait()
+		cluster.waitForLog(0, "the round is repeated")
+		time.Sleep(shortTimeout / 2)
+		stops[0]()
+		cluster.startAgent(0)
+		result := cluster.waitForRecord(1, 2, workstation.OutcomeFinalized, "").Result
+		knownissue.ExpectFailure(t, "a restart loses the secrets of the repetition's check-in", func() error {
+			if result.ContributionCount != runningCount {
+				return fmt.Errorf("the repetition has %d updates, expected %d", result.ContributionCount, runningCount)
+			}
+			return nil
+		})
 	})
 }
 
