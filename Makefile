@@ -127,9 +127,11 @@ race-compute:
 	$(RACE_TEST) -skip '$(SEQUENTIAL_TESTS)' $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
 	$(RACE_TEST) ./internal/core/gateway -run '$(CONCURRENT_GATEWAY_TESTS)'
 
-# The tests of fedledger-bench only run binaries that they build without the detector.
+# The tests of fedledger-bench only run binaries that they build without the detector. The auditor's random histories
+# are sequential, apart from the replay that its other tests cover.
 race-real-time: witness-tools
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(COMPUTE_PACKAGES)|$(PROCESS_PACKAGES)' | \
+	$(RACE_TEST) -skip RandomHistories \
+		$$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(COMPUTE_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'

@@ -143,7 +143,7 @@ func (ledger *randomLedger) openRound(snapshot *round.Snapshot) {
 		follower := *snapshot
 		follower.Version = round.SnapshotVersion
 		state, _ = round.Open(&follower)
-		follower.Version = snapshot.Version
+		state.Context = ledger.earlier.Context
 		state.Governance.UseProtocol5Rules()
 	}
 	ledger.State = state
