@@ -25,7 +25,7 @@ All were judged by argument, and only the last was built.
 - **A restart continues the saved time,** without the downtime, and f+1 peers then correct it. The saved wall-clock time only limits that correction, so that the earlier promise holds.
 - **The workstation also counts from its request,** and repeats one that took over 0.25 s, as a long poll does. Through another hospital's validator it takes the median of 2f+1.
 
-A model's trial of the first version found two faults: [tasks with the same agreed time](bug-frozen-agreed-time-removes-the-training-time.md) and [halts](bug-halt-uses-up-the-training-time.md).
+A model's trial of the first version found three faults: [tasks with the same agreed time](bug-frozen-agreed-time-removes-the-training-time.md), [halts](bug-halt-uses-up-the-training-time.md) and [an outage just after the issue](bug-early-outage-removes-the-training-time.md).
 
 ## Cost and limits
 

@@ -17,6 +17,9 @@ const (
 	// The interval between the polls for a task's time doubles from minPollInterval to maxPollInterval.
 	minPollInterval = 50 * time.Millisecond
 	maxPollInterval = time.Second
+	// publicationTime is the part of a training time in which gateways may still lack the answers to state it. It
+	// includes the time to detect an outage.
+	publicationTime = peers.ContactTimeout + peers.OverdueTimeout
 	// reportUpdateDelay lets the reports of one poll share an update.
 	reportUpdateDelay = 2 * time.Millisecond
 )
@@ -39,6 +42,7 @@ type TaskClock struct {
 	// restored holds the own times of an earlier process.
 	restored     map[TaskID]ownTime
 	savedAt      time.Time
+	checkedAt    time.Time
 	polledAt     time.Time
 	pollInterval time.Duration
 }
@@ -59,7 +63,9 @@ type taskTime struct {
 	// own and isConfirmed have no meaning at a light gateway.
 	own         ownTime
 	isConfirmed bool
-	statements  map[identity.PublicKey]statement
+	// wasReset is set once an outage has started the time again.
+	wasReset   bool
+	statements map[identity.PublicKey]statement
 	// confirming is the estimate for own, and stating that for the workstations.
 	confirming, stating estimator
 	// statedAt is the latest result of FindStatedTime. isAwaited is set if a call has had none since the last poll.
@@ -81,7 +87,7 @@ func NewTaskClock(config *Config, table *peers.Table, requestUpdate func(delay t
 	now := config.Host.Now()
 	return &TaskClock{
 		config: config, peers: table, requestUpdate: requestUpdate, self: config.Key.GetPublicKey(),
-		createdAt: now, savedAt: now, restored: loadOwnTimes(config.Store, now),
+		createdAt: now, savedAt: now, checkedAt: now, restored: loadOwnTimes(config.Store, now),
 	}
 }
 
@@ -114,8 +120,8 @@ func (clock *TaskClock) listTasks() []*taskTime {
 	})
 }
 
-// GetOwnTime returns the end of the training time of study at this validator, or zero if the study has none. It no
-// longer changes once isConfirmed, except that it moves later during a halt.
+// GetOwnTime returns the end of the training time of study at this validator, or zero if the study has none. It is
+// never before an earlier result with isConfirmed, unless a halt has ended.
 func (clock *TaskClock) GetOwnTime(study membership.StudyID) (dueAt time.Time, isConfirmed bool) {
 	task := clock.tasks[study]
 	if task == nil {
@@ -127,6 +133,7 @@ func (clock *TaskClock) GetOwnTime(study membership.StudyID) (dueAt time.Time, i
 // UpdateOwnTimes confirms and saves the due times of a validator that has caught up.
 func (clock *TaskClock) UpdateOwnTimes() {
 	now := clock.config.Host.Now()
+	clock.resetUnpublishedTimes(now)
 	hasNewTime := false
 	for _, task := range clock.tasks {
 		if task.isConfirmed {
@@ -152,6 +159,26 @@ func (clock *TaskClock) UpdateOwnTimes() {
 		hasNewTime = true
 	}
 	clock.saveOwnTimes(now, hasNewTime)
+}
+
+// resetUnpublishedTimes starts a time again if an outage begins before all gateways can have stated it. If only this
+// validator was cut off, the next confirmation returns to the time of the others.
+func (clock *TaskClock) resetUnpublishedTimes(now time.Time) {
+	checkedAt := clock.checkedAt
+	clock.checkedAt = now
+	wasSuspended := now.Sub(checkedAt) > clock.peers.ScaleTimeout(peers.OverdueTimeout)
+	for _, task := range clock.tasks {
+		remaining := task.own.dueAt.Sub(checkedAt)
+		isRecent := remaining > max(0, time.Duration(task.id.Due.Delay)-clock.peers.ScaleTimeout(publicationTime))
+		if task.isConfirmed && isRecent && !task.wasReset &&
+			(wasSuspended || !clock.peers.HasRecentQuorum(clock.committee)) {
+			task.own.dueAt = time.Time{}
+			task.isConfirmed = false
+			task.wasReset = true
+			task.confirming = estimator{}
+			clear(task.statements)
+		}
+	}
 }
 
 // FindStatedTime returns the time that workstations may train for the task of study. Without isFound, the caller tries

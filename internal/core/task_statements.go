@@ -53,6 +53,7 @@ type statement struct {
 
 // HandleRequest answers the peer from, at a validator that has caught up.
 func (clock *TaskClock) HandleRequest(from identity.PublicKey, request *TaskTimeRequest) {
+	clock.resetUnpublishedTimes(clock.config.Host.Now()) // A request can precede the first update after a suspension.
 	report := TaskTimeReport{SentAt: request.SentAt}
 	for _, id := range request.Tasks {
 		if task := clock.tasks[id.Study]; task != nil && task.id == id {

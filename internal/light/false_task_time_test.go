@@ -52,7 +52,7 @@ func TestLiarCannotRevertAStatedTime(t *testing.T) {
 	const downtime = time.Minute
 	fixture := newTaskFixture(t)
 	fixture.issueTask(0)
-	fixture.RunFor(time.Second)
+	fixture.RunFor(20 * time.Second) // An earlier outage would start the time again.
 	offset := downtime
 	fixture.Intercept = func(envelope *nodetest.Envelope) { falsifyTimes(envelope, offset) }
 	fixture.restart(downtime, 2, 3)

@@ -242,3 +242,32 @@ func TestHaltUsesUpNoTrainingTime(t *testing.T) {
 	fixture.requireStatedTime(trainingTime, 0, memberIndex)
 	fixture.requireCheckInEnd(trainingTime, 2*maxTimeError)
 }
+
+// The outage begins after the validators have confirmed their times, and before the member has stated one.
+func TestOutageJustAfterATaskUsesUpNoTrainingTime(t *testing.T) {
+	for name, isCutOff := range map[string]func(int) bool{
+		"quorum":        func(index int) bool { return index == 2 || index == 3 },
+		"one validator": func(index int) bool { return index == 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture := newTaskFixture(t)
+			fixture.issueTask(0)
+			fixture.CheckIn(fixture.joined[1]) // It starts the timers.
+			fixture.RunFor(2 * time.Second)
+			fixture.Intercept = func(envelope *nodetest.Envelope) {
+				envelope.IsDropped = isCutOff(envelope.From) || isCutOff(envelope.To)
+			}
+			fixture.RunFor(time.Minute)
+			fixture.Intercept = nil
+			if name == "quorum" {
+				fixture.issuedAt = fixture.Elapsed
+			}
+			stated := fixture.getStatedTime(memberIndex)
+			if stated < trainingTime-maxTimeError || stated > trainingTime+3*maxTimeError {
+				t.Errorf("the training time is %v, expected %v", stated, trainingTime)
+			}
+			fixture.requireStatedTime(stated, 0, 3)
+			fixture.requireCheckInEnd(stated, nodetest.PhaseTimeout)
+		})
+	}
+}

@@ -36,8 +36,7 @@ type Timer struct {
 	// IsVerifyingShardSince and IsGatewayComputing describe the local work that the dropout notice waits for.
 	IsVerifyingShardSince func(start time.Time) bool
 	IsGatewayComputing    func() bool
-	// TaskDueAt is the end of the study's training time, before which check_in_timeout does not run. It must not
-	// change once the timer has started.
+	// TaskDueAt is the end of the study's training time, before which check_in_timeout does not run.
 	TaskDueAt time.Time
 	// ListAwaitedStudies, if not nil, completes each notice.
 	ListAwaitedStudies func(isIdle bool) []membership.StudyID
@@ -175,6 +174,11 @@ func (timer *Timer) UpdateDeadline(canStart bool) {
 		timer.pauseDeadline(now, elapsed)
 	}
 	timer.adoptPeerDeadline()
+	// An outage can move TaskDueAt further than it has paused this timer.
+	promised := timer.getPromisedDeadline()
+	if !timer.startedAt.IsZero() && timer.TaskDueAt.After(now) && timer.deadline.Before(promised) {
+		timer.moveWindow(promised.Sub(timer.deadline))
+	}
 	timer.adoptPeerDueTime(now)
 	timer.chargeTimeLimit(now)
 	if !timer.IsDue() && (timer.hasQuorumExpired() || timer.canEndEarly()) {
