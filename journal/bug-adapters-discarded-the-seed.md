@@ -10,10 +10,14 @@ Found by two models' trials of the adapters.
 The others, and all of them around mods, still get secret seeds. Restoring all would have repeated the noise of an app without any seed, and merely keeping the sequence would have given `evaluate` and `fit` different splits.
 fedledger's rounding and noise never used the global generators.
 
-A second trial found two more forms. A module's `default_rng(42)` or `torch.Generator` advanced between messages, so generators in the variables of the app's modules are restored too. A seed above 1.5 billion
-counts as one from the clock, and is not. Importing again for each message was rejected on paper, because it repeats the loading of data and calls that a process may make only once.
+A second trial found two more forms. A module's `default_rng(42)` or `torch.Generator` advanced between messages, so generators in the variables of the app's modules are restored too. A seed of 2²⁵ or more
+counts as a secret or the time, and is not. Importing again for each message was rejected on paper, because it repeats the loading of data and calls that a process may make only once.
 The class `Adapter` is created after the import, so it reads the seeds that PyTorch and NumPy record (`test_adapter_keeps_a_constant_seed_but_no_secret_one`).
 An NVFlare script's seed in an imported module applied only to its first run, until [each run got a new interpreter](bug-nvflare-scripts-lost-rounds.md).
+
+A third trial found two regressions of that. A `NumPyClient` instance drew the same minibatch in each round, so instances are no longer restored. A `RandomState` with a secret seed, and `seed_generators()` after a constant one,
+counted as constant and repeated an app's noise. A generator is now restored only if its seed is known (`test_client_instance_does_not_repeat_its_draws`, `test_secret_seed_is_not_restored`).
+These rules are heuristics. A process for each message would be exact, and was not built.
 
 **Cost.** Noise that a seeded script adds by itself repeats, as it does under its framework. The manual says how to prevent that.
 

@@ -11,6 +11,6 @@ Found by two models' trials of `fedledger-nvflare`.
 Collecting garbage and closing NVFlare's object would have fixed only the memory. Before the restart, exit handlers run and the environment is restored.
 A script that fails before its first `receive` ends the first process, which shows a mistake at once, but costs a restarted process only one round.
 
-**Cost.** A script for one round imports its packages in each round, as under NVFlare.
+**Cost.** A script for one round imports its packages in each round, as under NVFlare. With PyTorch, that took 5 s on a loaded machine, and 10 to 12 s without cached bytecode.
 
 **Tests.** `test_each_run_after_a_failure_has_a_new_process_image`, `test_failure_after_send_does_not_discard_the_update` and `test_omitted_tensor_follows_the_sent_one_of_its_tie`.

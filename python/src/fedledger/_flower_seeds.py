@@ -15,7 +15,8 @@ import numpy as np
 from fedledger._random import save_generators
 
 # A larger seed is likely to come from the clock or the operating system, so a new import would have another.
-_MAX_CONSTANT_SEED = 1_500_000_000
+# In doubt a generator is not restored, because that could repeat secret noise. The limit admits a date as YYYYMMDD.
+_MAX_CONSTANT_SEED = 1 << 25
 
 
 def import_with_seeds(name: str) -> tuple[Any, Callable[[], None]]:
@@ -32,19 +33,19 @@ def import_with_seeds(name: str) -> tuple[Any, Callable[[], None]]:
     return imported, save_seeds(name.partition(":")[0], seeded_ids)
 
 
-def save_seeds(module_name: str = "__main__", seeded_ids: Container[int] | None = None) -> Callable[[], None]:
+def save_seeds(module_name: str = "__main__", seeded_ids: Container[int] = ()) -> Callable[[], None]:
     """Return a function that restores the generators with a constant seed.
 
-    `seeded_ids` has the modules and objects whose `seed` has been called with a constant. Without it, no generator of
-    the module `random` is restored, because those do not record their seed.
+    `seeded_ids` has the modules and objects whose `seed` has been called with a constant. The module `random` does not
+    record a seed, and a RandomState only until its first draw.
     """
-    if seeded_ids is None:
-        bit_generator = np.random.get_bit_generator()  # type: ignore[attr-defined,unused-ignore]
-        seeded_ids = {id(np.random)} if _has_constant_entropy(bit_generator) else set()
+    bit_generator = np.random.get_bit_generator()  # type: ignore[attr-defined,unused-ignore]
     torch = sys.modules.get("torch")
     is_seeded = {
         "random": id(random) in seeded_ids,
-        "numpy": id(np.random) in seeded_ids,
+        # A later call of seed_generators gives it a seed sequence.
+        "numpy": (id(np.random) in seeded_ids and bit_generator.seed_seq is None)
+        or _has_constant_entropy(bit_generator),
         "torch": torch is not None and _is_constant(torch.initial_seed()),
     }
     setters = [save_generators([name for name in is_seeded if is_seeded[name]])]
@@ -86,6 +87,9 @@ def _has_constant_seed(call: Any) -> bool:
 
 
 def _has_constant_entropy(bit_generator: Any) -> bool:
-    if bit_generator.seed_seq is None:  # An explicit seed of a RandomState removes it.
-        return True
+    if bit_generator.seed_seq is None:  # An explicit seed of a RandomState removes it, and becomes the first word.
+        words = bit_generator.state["state"]["key"]
+        return _is_constant(words[0]) and np.array_equal(
+            words, np.random.RandomState(words[0]).get_state(legacy=False)["state"]["key"]
+        )
     return all(map(_is_constant, np.ravel(bit_generator.seed_seq.entropy)))

@@ -10,7 +10,7 @@ from torch.utils import data
 from fedledger._random import seed_generators
 
 
-def create_checked_loader(batches: object) -> Iterable[Any]:
+def create_checked_loader(batches: Any) -> Iterable[Any]:
     """Return a copy of `batches` whose workers have secret seeds, if one patient changes only one of its rows.
 
     The checks read types and indexes but no patient's values, so a refusal reveals none. They compare exact types,
@@ -18,14 +18,14 @@ def create_checked_loader(batches: object) -> Iterable[Any]:
     """
     if isinstance(batches, data.Dataset):
         raise TypeError("batches is a Dataset, whose rows would be clipped visit by visit; expected a DataLoader")
-    if type(batches) is not data.DataLoader:
+    if not _has_type(batches, data.DataLoader):
         raise TypeError(
             f"batches is a {type(batches).__name__}, which could repeat or omit patients; expected a DataLoader, "
             "such as DataLoader(TensorDataset(features, labels), batch_size=500)"
         )
     if isinstance(batches.dataset, data.IterableDataset):
         raise TypeError("batches has an IterableDataset, which could repeat or omit patients; expected a map-style one")
-    if type(batches.batch_sampler) is not data.BatchSampler:
+    if not _has_type(batches.batch_sampler, data.BatchSampler):
         raise ValueError(
             "batches has batch_size=None or its own batch_sampler, so a row could be a visit or a repeated patient; "
             "expected an integer batch_size"
@@ -47,7 +47,7 @@ def create_checked_loader(batches: object) -> Iterable[Any]:
     if len(set().union(*row_keys)) != sum(map(len, row_keys)):
         raise ValueError(f"batches has a {type(batches.dataset).__name__} that repeats a row; expected each once")
     # Persistent workers, a generator or a worker_init_fn could give the rows' augmentations known seeds.
-    return data.DataLoader(
+    loader: Iterable[Any] = data.DataLoader(
         batches.dataset,
         batch_sampler=batches.batch_sampler,
         num_workers=batches.num_workers,
@@ -57,6 +57,11 @@ def create_checked_loader(batches: object) -> Iterable[Any]:
         multiprocessing_context=batches.multiprocessing_context,
         prefetch_factor=batches.prefetch_factor,
     )
+    return loader
+
+
+def _has_type(value: object, expected_type: type) -> bool:
+    return type(value) is expected_type
 
 
 def _start_worker(worker_init_fn: Callable[[int], None] | None, worker_index: int) -> None:
@@ -65,9 +70,9 @@ def _start_worker(worker_init_fn: Callable[[int], None] | None, worker_index: in
     seed_generators()
 
 
-def _has_fixed_indexes(sampler: object) -> bool:
+def _has_fixed_indexes(sampler: Any) -> bool:
     """Return whether each iteration of `sampler` yields the same indexes, in any order."""
-    if type(sampler) is data.RandomSampler:
+    if _has_type(sampler, data.RandomSampler):
         # A num_samples that equals the number of patients would be refused with one patient more.
         return not sampler.replacement and sampler._num_samples is None
     return type(sampler) in (data.SequentialSampler, data.SubsetRandomSampler, list, tuple, range)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, TypeAlias
 
 from flwr.app import DEFAULT_TTL, Array, ArrayRecord, Context, Message, MessageType, Metadata, RecordDict
+from flwr.client import Client, NumPyClient
 
 from fedledger import Outcome, Task, run_trainer, seed_generators
 from fedledger._flower_app import FlowerClient, can_evaluate, create_app, has_client_fn
@@ -49,7 +50,9 @@ class Adapter:
         restore_seeds: Callable[[], None] | None = None,
     ) -> None:
         self._ties = TieKeeper()
-        self._app = create_app(client, self._ties.inspect_reply, restore_seeds or save_seeds())
+        # An instance lasts for all rounds in Flower too, so a restored seed would repeat its minibatches.
+        restore_seeds = (lambda: None) if isinstance(client, NumPyClient | Client) else restore_seeds or save_seeds()
+        self._app = create_app(client, self._ties.inspect_reply, restore_seeds)
         self._node_config = dict(node_config or {})
         self._run_config = dict(run_config or {})
         self._fit_config = dict(fit_config or {})

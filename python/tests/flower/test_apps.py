@@ -17,6 +17,7 @@ from flwr.clientapp import ClientApp
 from flwr.clientapp import mod as message_mods
 
 import fedledger
+from fedledger._flower_seeds import import_with_seeds
 from fedledger.flower import Adapter
 from file_task import create_task
 
@@ -184,6 +185,34 @@ def test_adapter_keeps_a_constant_seed_but_no_secret_one() -> None:
             fedledger.seed_generators()
         adapter = Adapter(app)
         assert (run_round(adapter) == run_round(adapter)).all() == expected
+
+
+def test_client_instance_does_not_repeat_its_draws() -> None:
+    class DrawingClient(NumPyClient):  # type: ignore[misc,unused-ignore]
+        def fit(self, parameters: Any, config: Any) -> Any:
+            return [np.random.normal(size=4)], 5, {}
+
+    np.random.seed(7)
+    adapter = Adapter(DrawingClient())
+    assert (run_round(adapter) != run_round(adapter)).all()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "np.random.seed(0); fedledger.seed_generators(); generator = np.random",
+        "generator = np.random.RandomState(np.frombuffer(os.urandom(2496), np.uint32))",
+        "np.random.seed(1_000_000_007); generator = np.random",
+    ],
+)
+def test_secret_seed_is_not_restored(source: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "noise.py").write_text(f"import os, fedledger, numpy as np\n{source}")
+    monkeypatch.syspath_prepend(tmp_path)
+    generator, restore_seeds = import_with_seeds("noise:generator")
+    del sys.modules["noise"]
+    first = generator.random()
+    restore_seeds()
+    assert generator.random() != first
 
 
 def test_seed_of_the_module_applies_to_each_message(tmp_path: Path) -> None:

@@ -95,17 +95,17 @@ def test_parameter_with_two_tensors_of_the_model_counts_twice() -> None:
 PATIENTS = TensorDataset(torch.ones(4, 8, 2))
 
 
-class RepeatingDataset(IterableDataset[Any]):
+class RepeatingDataset(IterableDataset[Any]):  # type: ignore[misc,unused-ignore]
     def __iter__(self) -> Iterator[Any]:
         return iter([PATIENTS[0]] * 2)
 
 
-class RepeatingLoader(DataLoader[Any]):
+class RepeatingLoader(DataLoader[Any]):  # type: ignore[misc,unused-ignore]
     def __iter__(self) -> Any:
         return iter([*super().__iter__()] * 2)
 
 
-class RepeatingSampler(SequentialSampler):
+class RepeatingSampler(SequentialSampler):  # type: ignore[misc,unused-ignore]
     def __iter__(self) -> Iterator[int]:
         return iter([0] * len(self))
 
@@ -199,7 +199,7 @@ def test_patient_whose_loss_raises_counts_as_zero() -> None:
         send_codes(99, 98)
 
 
-class AugmentedDataset(TensorDataset):
+class AugmentedDataset(TensorDataset):  # type: ignore[misc,unused-ignore]
     def __getitem__(self, index: int) -> Any:
         return (self.tensors[0][index] * torch.rand(100),)
 
