@@ -110,7 +110,7 @@ golden: ## Rewrite the golden vectors after an intended change of a format
 
 test-toolchains: ## Test the kernels and formats, and replay the stored ledger, with each supported Go version
 	@set -e; for toolchain in $(GO_TOOLCHAINS); do \
-		echo "$$toolchain"; GOTOOLCHAIN=$$toolchain go build ./...; GOTOOLCHAIN=$$toolchain go test $(TOOLCHAIN_PACKAGES); \
+		echo "$$toolchain"; GOTOOLCHAIN=$$toolchain go build ./...; GOTOOLCHAIN=$$toolchain go test -timeout $(TEST_TIMEOUT) $(TOOLCHAIN_PACKAGES); \
 	done
 
 record-ledger: ## Record the stored ledger again, after an intended change of the execution rules

@@ -21,3 +21,6 @@ Epoch 1 has one committee in every history. Only two histories that have both di
 ## Test
 
 `catchup.TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger` expected the failure for a faulty sender, and now requires progress.
+
+A model's trial changed validators around an upgrade and after a return to backups, on real processes, but had no faulty sender. It noted that two histories which make
+the *same* change have one committee. They are then like two histories of one epoch, whose certificates must verify so that the fork is detected.

@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // earlierFixture is a fixture whose round an earlier protocol has opened.
@@ -147,4 +148,25 @@ func TestUpgradeRejectsAHaltThatHasNotBegun(t *testing.T) {
 	requireEqual(t, "a halt or a proposal for one", next.IsHalted || len(next.Governance.Open) > 0, false)
 	ledger.entries = entries
 	requireText(t, "the reason", findLast[auditlog.Decision](ledger, "decision").Reason, "were upgraded")
+}
+
+func TestExactQueryOfProtocol5WaitsForAHospitalThatHasLeft(t *testing.T) {
+	ledger := newStudyLedger(t, 4, 0, 1)
+	ledger.startStudy(newQueryChange("ages", []int{0, 1, 2, 3}, false))
+	snapshot := *ledger.Snapshot
+	snapshot.Version = 5
+	study := *snapshot.StudyStates[0].Get()
+	study.JoinDue = round.DueTime{}
+	snapshot.StudyStates = []*wire.Immutable[round.StudyState]{wire.NewImmutable(study)}
+	earlier, _ := round.Open(&snapshot)
+	upgrade := ledger.newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{})
+	_, next := earlier.ExecuteBlock(
+		&protocol.FinalizedBlock{Height: ledger.Height + 1, Payloads: []*protocol.Payload{upgrade}})
+	ledger.openRound(next)
+	ledger.leaveStudy(1, 3)
+	ledger.endForChange()
+	requireEqual(t, "IsEnded after a departure", ledger.getStudy(1).Membership.IsEnded, false)
+	ledger.joinStudy(1, 3)
+	ledger.endForChange()
+	ledger.publishRound(1)
 }

@@ -55,10 +55,15 @@ func (state *State) checkQueryAttendance() error {
 	return nil
 }
 
-// updateJoinDue starts the timeout of a new query, and clears one that is over.
-func (state *State) updateJoinDue(view StudyView, isNew bool) {
+// updateJoinDue starts the timeout of a new query, and clears one that is over. An exact query had none before
+// protocol 6, so its timeout starts with the upgrade.
+func (state *State) updateJoinDue(next *Snapshot, view StudyView, isNew bool) {
 	study := &view.Membership.Study
-	if isNew && study.GetQuery() != nil && (study.Settings.IsDifferential() || !state.Snapshot.IsBeforeProtocol6()) {
+	startsTimeout := isNew
+	if state.Snapshot.IsBeforeProtocol6() && !study.Settings.IsDifferential() {
+		startsTimeout = !next.IsBeforeProtocol6() && !study.IsEnded
+	}
+	if startsTimeout && study.GetQuery() != nil {
 		view.JoinDue = DueTime{state.UnixMillis, joinTimeout}
 	}
 	if !state.Snapshot.IsBeforeProtocol6() {
@@ -87,12 +92,13 @@ func (state *State) hasJoinTimedOut(id membership.StudyID) bool {
 }
 
 // findJoinDeadline returns Context.JoinDeadline.
-func (snapshot *Snapshot) findJoinDeadline() time.Time {
-	// All have the same timeout, so the first by ID is the earliest.
+func (snapshot *Snapshot) findJoinDeadline() (earliest time.Time) {
 	for _, study := range snapshot.StudyStates {
-		if due := study.Get().JoinDue; due != (DueTime{}) {
-			return time.UnixMilli(due.SinceUnixMillis).Add(time.Duration(due.Delay))
+		due := study.Get().JoinDue
+		deadline := time.UnixMilli(due.SinceUnixMillis).Add(time.Duration(due.Delay))
+		if due != (DueTime{}) && (earliest.IsZero() || deadline.Before(earliest)) {
+			earliest = deadline
 		}
 	}
-	return time.Time{}
+	return earliest
 }

@@ -57,7 +57,7 @@ func (state *State) carryStudy(next *Snapshot, id membership.StudyID, replacemen
 		view.Model = first.Digest
 		view.Models = []protocol.RetainedModel{first}
 	}
-	state.updateJoinDue(view, !isKnown)
+	state.updateJoinDue(next, view, !isKnown)
 	state.updateStudyRecord(next, view)
 	view.Membership = next.Membership.SelectStudy(id)
 	if study := &view.Membership.Study; !isKnown || study.TermsDigest != previous.Membership.TermsDigest ||

@@ -44,7 +44,7 @@ type StudyState struct {
 	// Schedule and Task are zero while the ledger has neither a second study nor a training time.
 	Schedule Schedule `cbor:",omitzero"`
 	Task     Task     `cbor:",omitzero"`
-	// JoinDue is zero unless the study is a query with noise that still waits for each participant's answer.
+	// JoinDue is zero unless the study is a query that still waits for its participants.
 	JoinDue DueTime `cbor:",omitzero"`
 	// PrepaidRhos holds, by workstation ID, the least that each has spent beyond SpentRho, if that is not 0. It is
 	// immutable.

@@ -175,7 +175,7 @@ def test_flags_select_the_run_and_its_first_round(flags, expected_name, expected
     def fetch_history(flags):
         (flag,) = (flag for flag in flags if flag.startswith(("--last", "--after-round")))
         name, count = flag.split("=")
-        evaluation = {"model_round": 0, "metrics": {}, "coverage": {}, "noise": {}}
+        evaluation = {"model_round": 0, "metrics": {}, "coverage": {}, "noise": {}, "adjusted_weights": False}
         steps = [1, 2, 3][-int(count) if name == "--last" else int(count) :]
         evaluations = [evaluation | {"evaluation_round": step} for step in steps]
         return {"ledger_id": "ab", "last_round": 3, "evaluations": evaluations}
