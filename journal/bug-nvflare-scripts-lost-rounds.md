@@ -9,6 +9,7 @@ Found by two models' trials of `fedledger-nvflare`.
 | A script that sent `named_parameters()` of a tied network was always refused | The omitted twin was filled in with its old value | It follows the sent tensor |
 
 Collecting garbage and closing NVFlare's object would have fixed only the memory. Before the restart, exit handlers run and the environment is restored.
+A second trial found that it truncated a checkpoint on a thread pool, so it now also waits for pools, and up to 30 s for the script's ordinary threads.
 A script that fails before its first `receive` ends the first process, which shows a mistake at once, but costs a restarted process only one round.
 
 **Cost.** A script for one round imports its packages in each round, as under NVFlare. With PyTorch, that took 5 s on a loaded machine, and 10 to 12 s without cached bytecode.

@@ -7,14 +7,25 @@ import os
 import runpy
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Any
 
 from fedledger._restart import restart_process
 from fedledger._task import Task
 
 _LOGGER = logging.getLogger("fedledger")
 _RESTARTED_VARIABLE = "FEDLEDGER_SCRIPT_PROCESS"
+_THREAD_TIMEOUT_SECONDS = 30
+_INHERITED_DAEMON: Any = 2
+"""A true value for `Thread.daemon` that tells the script's ordinary threads from those that it has made daemons."""
+
+
+class _ScriptThread(threading.Thread):
+    """A daemon, as in NVFlare's in-process mode. The threads that it starts inherit `daemon`."""
+
+    daemon = _INHERITED_DAEMON
 
 
 class Script:
@@ -42,7 +53,7 @@ class Script:
         os.environ[_RESTARTED_VARIABLE] = self._environment[_RESTARTED_VARIABLE] = str(os.getpid())
         self._prepare_run(self)
         self._is_running = True
-        threading.Thread(target=self._run_script, daemon=True).start()
+        _ScriptThread(target=self._run_script, daemon=True).start()
         self._wait_until(lambda: self._is_idle)
         if not self._is_idle:
             self._error = self._error or RuntimeError(f"{self._path} ended without receiving a model")
@@ -123,7 +134,14 @@ class Script:
             _LOGGER.error("%s has failed outside a task", self._path, exc_info=error)
 
     def _restart_process(self) -> None:
-        # These steps of an exit write what the script has left in buffers.
+        # These steps of an exit finish what the script has left to threads and in buffers.
+        threading._shutdown()  # type: ignore[attr-defined]
+        deadline = time.monotonic() + _THREAD_TIMEOUT_SECONDS
+        for thread in threading.enumerate():
+            if thread.daemon == _INHERITED_DAEMON:
+                thread.join(max(0, deadline - time.monotonic()))
+                if thread.is_alive():
+                    _LOGGER.warning("the restart ends %s, %d s after its script", thread.name, _THREAD_TIMEOUT_SECONDS)
         atexit._run_exitfuncs()
         gc.collect()
         with suppress(OSError, ValueError):

@@ -140,7 +140,8 @@ def test_failure_after_send_does_not_discard_the_update(body):
 
 
 def test_each_run_after_a_failure_has_a_new_process_image():
-    Path("client.py").write_text("""import multiprocessing, pathlib, nvflare.client as flare
+    Path("client.py").write_text("""import concurrent.futures, multiprocessing, pathlib, threading, time
+import nvflare.client as flare
 multiprocessing.set_start_method("spawn")
 with pathlib.Path("starts").open("a") as file:
     file.write("x")
@@ -150,10 +151,18 @@ flare.init()
 model = flare.receive()
 assert start_count != 3, "the scan is unreadable"
 flare.send(model)
+
+def save_checkpoint(suffix):
+    time.sleep(0.5 * len(suffix))
+    pathlib.Path(f"{start_count}.{suffix}").touch()
+
+concurrent.futures.ThreadPoolExecutor().submit(save_checkpoint, "p")
+threading.Thread(target=save_checkpoint, args=["th"]).start()
 """)
     _, _, records = train_on_sockets([["client.py"], *[[NUMPY_SCRIPT]] * 7], MODEL, 5, "submit_timeout=20s")
     assert [record["outcome"] == "finalized" for record in records[0]] == [True, False, False, True, True]
     assert "unreachable" in records[0][1]["reason"] and "unreadable" in records[0][2]["reason"]
+    assert Path("1.p").exists() and Path("1.th").exists()
 
 
 @pytest.mark.parametrize("is_difference", [False, True])
