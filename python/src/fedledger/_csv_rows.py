@@ -30,6 +30,8 @@ class RowReader:
     delimiter: str = field(init=False)
     joined_lines: list[Row] = field(default_factory=list, init=False)
     """The lines that have the cells of a whole row, although quotes have joined them with another such line."""
+    quoted_numbers: list[int] = field(default_factory=list, init=False)
+    """The rows of `joined_lines` that stay one row with noise."""
     _start: int = field(init=False)
     """The index of the next line."""
     _problems: dict[str, tuple[str, int]] = field(default_factory=dict, init=False)
@@ -51,9 +53,6 @@ class RowReader:
             return next(reader), reader.line_num
         except csv.Error:
             return next(csv.reader(self.lines[:1], delimiter=delimiter)), 1
-
-    def has_quoted_header(self) -> bool:
-        return '"' in self.lines[0]
 
     def read_rows(self) -> Iterator[Row]:
         """Yield the rows after the header. Each has one cell for each of `names`."""
@@ -97,7 +96,10 @@ class RowReader:
         rows = [(number, cells) for line in lines if (cells := self._split_line(line))]
         if len(rows) < 2:
             return True
-        if self.has_noise and self.delimiter == "\t" and not self.has_quoted_header():
+        # Stray quotes are in whole rows, whereas a note seldom ends with one.
+        if '"' in self.lines[0] or not (self._split_line(lines[0]) and self._split_line(lines[-1])):
+            self.quoted_numbers.append(number)
+        elif self.has_noise and self.delimiter == "\t":
             problem = f"row {number}: quotes enclose lines that are whole rows; give --quoting csv or --quoting none"
             self._add_problem(problem, "each line of a tab-separated file is a row")
             return False
@@ -133,7 +135,7 @@ class RowReader:
             problem += f"number of cells; {_QUOTING_ADVICE}"
             self._add_problem(problem, "the line is read alone" if cells else "the line is ignored")
         elif len(quoted_cells) != len(self.names) and not is_text:
-            if len(quoted_cells) == len(self.names) + 1 and self.has_quoted_header() and _ROW_NAME_PATTERN.match(line):
+            if len(quoted_cells) == len(self.names) + 1 and '"' in self.lines[0] and _ROW_NAME_PATTERN.match(line):
                 cells = quoted_cells[1:]
             elif cells is None and len(quoted_cells) > len(self.names) and not any(quoted_cells[len(self.names) :]):
                 cells = quoted_cells[: len(self.names)]

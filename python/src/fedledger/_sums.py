@@ -29,6 +29,7 @@ _LAYOUT_VERSION = 1
 _MAX_CHUNK_LENGTH = 1 << 24
 _MAX_SUM = np.iinfo(np.int64).max
 _MAX_EXACT_INTEGER = 1 << 53
+_CODE_PATTERN = re.compile(r"^\s*[+-]?0[0-9]|[0-9.,][eE]")
 
 
 class DataError(ValueError):
@@ -189,14 +190,25 @@ def _read_categories(spec: Mapping[str, Any], cells: Cells, decimal_mark: str | 
 
 
 def _match_numbers(categories: list[str], cells: Cells, decimal_mark: str | None) -> list[int]:
-    """Return for each text, such as 1,00 or TRUE, the index of the only category with its numeric value, or -1."""
+    """Return for each text, such as 1,00 or TRUE, the index of the only category with its numeric value, or -1.
+
+    Codes are no numbers: in ICD-9, 0410 is not 410, and 250.10 is not 250.1.
+    """
     indexes_by_number: dict[float, list[int]] = {}
     for index, number in enumerate(parse_numbers(list_cells(pd.Series(categories, dtype=object)), ".")):
-        if abs(number) < _MAX_EXACT_INTEGER:
-            indexes_by_number.setdefault(number, []).append(index)
+        if abs(number) < _MAX_EXACT_INTEGER and not _CODE_PATTERN.search(categories[index]):
+            indexes_by_number.setdefault(float(number), []).append(index)
     readings = zip(*(parse_numbers(cells, mark).tolist() for mark in decimal_mark or ".,"), strict=True)
-    matches = ({index for number in numbers for index in indexes_by_number.get(number, ())} for numbers in readings)
-    return [indexes.pop() if len(indexes) == 1 else -1 for indexes in matches]
+    found = []
+    for text, is_typed, numbers in zip(cells.texts, cells.is_typed, readings, strict=True):
+        indexes = {
+            index
+            for number in numbers
+            for index in indexes_by_number.get(number, ())
+            if is_typed or number.is_integer() or text.strip().replace(",", ".") == categories[index]
+        }
+        found.append(indexes.pop() if len(indexes) == 1 and (is_typed or not _CODE_PATTERN.search(text)) else -1)
+    return found
 
 
 def _read_numbers(spec: Mapping[str, Any], numbers: Array, problems: list[_Problem]) -> _Column:

@@ -124,10 +124,9 @@ def _split_joined_rows(frame: pd.DataFrame, lines: pd.DataFrame, is_valid: Array
         f"row {numbers[0]}: quotes enclose lines that are valid rows by themselves; give --quoting none if each line "
         "is a patient, or --quoting csv if they are one cell"
     )
-    is_quoted = reader.has_quoted_header()
-    report_problem(problem, "they are one cell" if is_quoted else "each is a row", has_noise=reader.has_noise)
-    if is_quoted:
-        return frame
+    fallback = "they are one cell" if numbers[0] in reader.quoted_numbers else "each is a row"
+    report_problem(problem, fallback, has_noise=reader.has_noise)
+    numbers = numbers[~numbers.isin(reader.quoted_numbers)]
     return pd.concat([frame[~frame.index.isin(numbers)], lines[lines.index.isin(numbers)]]).sort_index(kind="stable")
 
 

@@ -89,7 +89,7 @@ def encode_parquet(**columns: Any) -> bytes:
 @pytest.mark.parametrize(
     ("format_rows", "delimiter", "texts", "flags"),
     [
-        (quote_cells, ",", ["a\nb", "x\ntired, weak, pale, dizzy", "\r", "\udcff"], []),
+        (quote_cells, ",", ["a\nb", "x\ntired, weak, pale, dizzy", "x\n1,70,1,x\n2,70,1,x\nend", "\r", "\udcff"], []),
         (quote_cells, ",", ["x\n1,70,1,x\n2,70,1,x\n3,70,1,x"], ["--quoting=csv"]),
         (quote_cells, ";", ["x\n1;70;1;x\n2;70;1;x\n3;70;1;x"], ["--decimal-mark=,", "--quoting=csv"]),
         (quote_cells, "\t", ["a\nb\nc"], []),
@@ -264,6 +264,24 @@ def test_table_gives_the_same_sums_however_it_was_saved(
 ) -> None:
     expected = [[0, 1, 1, 0], [1, 1, 0], [2, 0], 57, 1443**2 + 1500**2]
     assert run_command(content, create_query(has_noise), *flags) == expected
+
+
+@pytest.mark.parametrize(("text", "category"), [("0410", "410"), ("410", "0410"), ("250.10", "250.1"), ("1e1", "10")])
+def test_code_does_not_match_a_category_with_its_numeric_value(text: str, category: str) -> None:
+    query = create_query() | {"columns": [WEIGHT, DIED | {"categories": [category]}]}
+    with pytest.raises(SystemExit, match="expected one of"):
+        run_command(f"weight,died\n70,{text}\n", query)
+
+
+def test_note_with_a_pasted_table_is_one_patient() -> None:
+    content = quote_cells([["weight", "died", "note"], ["70", "1", "diary\n" + "70,1,x\n" * 9 + "end"]], ",")
+    assert run_command(content, create_query(has_noise=True))[2] == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stray quotes in two rows have the same bytes")
+def test_note_that_ends_in_a_whole_row_is_one_patient_without_the_option() -> None:
+    content = quote_cells([["weight", "died", "note"], ["70", "1", "diary" + "\n70,1,x" * 9]], ",")
+    assert run_command(content, create_query(has_noise=True))[2] == [1, 0]
 
 
 def test_only_column_may_have_decimal_commas() -> None:
