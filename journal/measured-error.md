@@ -70,9 +70,15 @@ With 240 workstations and 6 rounds on the digits data set, a BatchNorm network a
 - The flag is conservative. One site whose few changed values have one sign by chance can set it, mostly in a first round from zeros.
 - A round with many digits has longer uploads, and nothing compares them with `submit_timeout`.
 
+## A fall leaves room
+
+At first a repetition lowered every level to the (f+1)-th largest report, and any level 64 times too high counted as inexact. In one CI run, three of four sites of the example's network had nearly converged.
+Its third round was repeated, and the fourth site, which the old levels had fitted, was clipped. Now a level falls only to the largest report, or to 64 times the (f+1)-th largest, so liars can hold it no higher than that.
+A reported level counts as inexact only beyond the bound, or if it is 1,024 times too high. `round.TestFallingLevelLeavesRoomForTheLargestUpdate` failed before.
+
 ## Repetitions end
 
-A repetition moves each level at once to the (f+1)-th largest report, and each digit count up to it. With equal reports the next decision finds nothing finer, except that the digits may follow a second time, since they depend on the level.
+A repetition moves each level at once to its target, and each digit count up to it. With equal reports the next decision finds nothing finer, except that the digits may follow a second time, since they depend on the level.
 Rosters and faulty reports can change between rounds, so the ledger also counts: after 8 repetitions without a published round, the next is applied, with its flags.
 
 ## f faulty hospitals

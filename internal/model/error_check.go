@@ -18,7 +18,8 @@ const (
 	// maxLevelExcess is the most by which a request assumes the next level to exceed the workstation's own.
 	maxLevelExcess = 8
 	// A level that is minCoarseLevelExcess too high counts as inexact already at 1/coarseErrorDivisor of the bound.
-	minCoarseLevelExcess, coarseErrorDivisor = 6, 64
+	// A reported level needs minReportedLevelExcess, because the steps of a network vary that much as it converges.
+	minCoarseLevelExcess, minReportedLevelExcess, coarseErrorDivisor = 6, 10, 64
 	// negligibleVariance is a tenth of BatchNorm's usual epsilon. The variance of a dead channel decays without end.
 	negligibleVariance = 1e-6
 )
@@ -136,7 +137,11 @@ func (update *update) checkTensors() TensorFormats {
 		if tensor.role == roleVariance && tensor.hasNegativeValue {
 			format |= FormatSigned
 		}
-		isCoarse := tensor.countExcessLevels() >= minCoarseLevelExcess &&
+		minExcess := minCoarseLevelExcess
+		if update.encoding.NormLevels.GetLevel(index) != 0 {
+			minExcess = minReportedLevelExcess
+		}
+		isCoarse := tensor.countExcessLevels() >= minExcess &&
 			update.computeErrorTally(tensor, tensor.getMaxSquaredError()/coarseErrorDivisor) < 0
 		if tensor.isInexact() || isCoarse {
 			format |= FormatInexact

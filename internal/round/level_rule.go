@@ -13,6 +13,9 @@ const (
 	maxAppliedLevelChange = 1
 	// minRepeatedLevelDecrease is the least fall of a level that is worth a repetition.
 	minRepeatedLevelDecrease = 3
+	// maxOutlierLevelExcess is how far above the (f+1)-th largest report such a fall stops for a larger one. Sites
+	// that have nearly converged would otherwise have the update of another clipped, which the current level fits.
+	maxOutlierLevelExcess = 6
 	// MaxRepetitionCount limits the repetitions between two published rounds of a study. Equal reports need at most
 	// three, so it only ends a series whose reports keep changing.
 	MaxRepetitionCount = 8
@@ -30,7 +33,7 @@ type AdaptiveEncoding struct {
 // isRepeated, current does not fit the updates and the round must release nothing.
 //
 // A repetition needs most hospitals to be clipped, or threshold of them to report one tensor as inexact. It must also
-// change the encoding in a way that helps, and it moves each value at once to one in the honest range
+// change the encoding in a way that helps, and it moves each value at once, and only toward the honest range
 // (journal/measured-error.md).
 func DecideNormLevels(
 	manifest *model.Manifest, current AdaptiveEncoding, reports []HospitalReport, threshold int,
@@ -50,6 +53,12 @@ func DecideNormLevels(
 		const anyChange = int(model.MaxNormLevel)
 		next = adapt(levelRule{threshold: threshold, maxIncrease: anyChange})
 		reported := adapt(levelRule{threshold, anyChange, anyChange})
+		for index, level := range reported.Levels {
+			if previous := current.Levels.GetLevel(index); level < previous {
+				largest := max(level, slices.Max(tensors[index].levels))
+				reported.Levels[index] = min(previous, largest, level+maxOutlierLevelExcess)
+			}
+		}
 		for index, tensor := range tensors {
 			if tensor.countFlag(model.FormatInexact) >= threshold && reported.isFinerThan(current, index) {
 				next.Levels = reported.Levels

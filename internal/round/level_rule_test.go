@@ -93,6 +93,28 @@ func TestInexactTensorRepeatsTheRoundAtTheReportedLevelOrDigits(t *testing.T) {
 	}
 }
 
+// Three sites have nearly converged, and the fourth, which the current level fits, has not.
+func TestFallingLevelLeavesRoomForTheLargestUpdate(t *testing.T) {
+	const level = model.UnitNormLevel
+	for _, test := range []struct {
+		others, largest, expected model.NormLevel
+		isExpected                bool
+	}{
+		{level - 8, level, level - 1, false},
+		{level - 12, level - 7, level - 7, true},
+		{level - 30, level + 100, level - 30 + maxOutlierLevelExcess, true},
+	} {
+		report := HospitalReport{Levels: model.NormLevels{test.others}}
+		report.Formats = model.TensorFormats{model.FormatInexact}
+		reports := []HospitalReport{report, report, report, {Levels: model.NormLevels{test.largest}}}
+		current := AdaptiveEncoding{Levels: model.NormLevels{level}}
+		next, isRepeated := DecideNormLevels(newManifest(1), current, reports, 2)
+		if isRepeated != test.isExpected || next.Levels.GetLevel(0) != test.expected {
+			t.Errorf("%+v: next=%+v with isRepeated=%t", test, next, isRepeated)
+		}
+	}
+}
+
 // Each of four hospitals trains a body and its own head, and one overstates its step.
 func TestHeadsOfSingleHospitalsGetALevelInTheHonestRange(t *testing.T) {
 	var reports []HospitalReport

@@ -90,7 +90,13 @@ def check_round(result: Any, applied_count: int, specs: list[Any], levels: Any) 
     limits = compute_limits(tensors, levels)
     assert result.get("clipped_count", 0) == np.count_nonzero(np.linalg.norm(norms / limits, axis=1) > 1)
     if result.get("repeated"):
-        return adapt_levels(levels, round_up_norms(norms), is_repeated=True)
+        reports = round_up_norms(norms)
+        raised = adapt_levels(levels, reports, is_repeated=True)
+        if result.get("clipped_count", 0) > 2:
+            return raised
+        # A repetition for precision lowers a level to the largest report, but at most 64 times the second largest.
+        lowered = np.minimum(reports.max(axis=0), 64 * np.sort(reports, axis=0)[-2])
+        return np.where(lowered > 0, np.minimum(raised, lowered), raised)
 
     assert not {"inexact", "clipped_count", "weight_capped_count", "weight_raised_count"} & result.keys(), result
     largest_limit = max(compute_limit_factors(tensors) * np.where(levels > 0, levels, levels.max()))
