@@ -184,9 +184,9 @@ func (membership *Membership) ListRefusingHospitals() (names []string) {
 
 // DescribeExhaustedBudget explains IsBudgetExhausted.
 func (study *Study) DescribeExhaustedBudget() string {
-	return fmt.Sprintf("the privacy budget max_rho=%v, which also pays for uploads to aborted rounds, "+
-		"has no room for another round, so training is paused until a quorum approves 'fedledger governance propose "+
-		"settings epsilon=TOTAL rounds=COUNT%s'", study.Settings.MaxRho, study.FormatStudyFlag())
+	return fmt.Sprintf("the privacy budget max_rho=%v has no room for another round, counting uploads to aborted "+
+		"rounds, so training is paused until a quorum approves 'fedledger governance propose settings epsilon=TOTAL "+
+		"rounds=COUNT%s'", study.Settings.MaxRho, study.FormatStudyFlag())
 }
 
 // DescribePrivacyObstacle returns why the policy keeps all workstations of hospital out of rounds, or "".

@@ -147,3 +147,24 @@ func TestElectionIgnoresFaultyRequests(t *testing.T) {
 		t.Fatalf("terms after a suspicion are %+v, expected %+v", fixture.GetTerms(), expected)
 	}
 }
+
+// In an epoch that began before protocol 6, the votes of another history's committee would verify.
+func TestVotesThatNameAnotherCommitteeAreIgnored(t *testing.T) {
+	for _, isOwnCommittee := range []bool{true, false} {
+		fixture := newFixture(t)
+		committeeID := fixture.committeeID
+		if !isOwnCommittee {
+			committeeID++
+		}
+		for from := 1; from < 7; from++ {
+			vote := fixture.newVote(from, safety.Header{View: 1, Height: 1})
+			message := wire.NewMessage(KindVote, Envelope[safety.Vote]{CommitteeID: committeeID, Value: vote})
+			if err := fixture.HandleMessage(from, message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if isCertified := fixture.GetView() == 2; isCertified != isOwnCommittee {
+			t.Errorf("isOwnCommittee=%t gives view %d", isOwnCommittee, fixture.GetView())
+		}
+	}
+}

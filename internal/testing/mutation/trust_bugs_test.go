@@ -84,7 +84,11 @@ var trustBugs = []bug{{
 }, {
 	name: "certificates of another committee are adopted", file: "ledger/consensus/message.go",
 	original: "envelope.CommitteeID != 0 &&", replacement: "false &&",
-	detectors: []string{"node/catchup.TestLedgerResumesAfterTwoEpochsOfOneNumber"},
+	detectors: []string{"ledger/consensus.TestVotesThatNameAnotherCommitteeAreIgnored"},
+}, {
+	name: "votes do not sign their committee", file: "round/state.go",
+	original: "state.Committee.BindKeys()", replacement: "",
+	detectors: []string{"node/catchup.TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger"},
 }, {
 	name: "a branch halts before peers can prove a later epoch", file: "node/catchup/epoch_branch.go",
 	original: "len(conflicts) < committee.GetQuorum() &&", replacement: "false &&",
