@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -21,6 +22,17 @@ func (study *studyState) hasEmptyCohort() bool {
 	return study.Approved.Study != 0 && study.Approved.Policy == membership.NewPolicy(membership.PrivacyCohort, "")
 }
 
+// mayChangeDefaultCohort is true for each change with a key, because that revokes any workstation that has the key.
+func (study *studyState) mayChangeDefaultCohort(change *governance.Change) bool {
+	switch change.Kind {
+	case governance.SuspendHospital, governance.ResumeHospital, governance.RemoveHospital:
+		return slices.Contains(study.Approved.Participants, change.Name)
+	case governance.SetTerms:
+		return change.Study == study.Approved.Study
+	}
+	return change.Key != identity.PublicKey{}
+}
+
 // recordDerivedCohort follows an applied proposal. The ledger replaces an empty cohort by the participants' active
 // workstations, whose entries follow all decisions of the round, so resolveCohort computes it later.
 func (state *ledgerState) recordDerivedCohort(change *governance.Change) {
@@ -29,7 +41,7 @@ func (state *ledgerState) recordDerivedCohort(change *governance.Change) {
 		id = membership.StudyID(len(state.Studies) - 1)
 	}
 	for pending := range state.PendingCohorts {
-		if change.Name != "" || change.Kind == governance.SetTerms && pending == id {
+		if state.Studies[pending].mayChangeDefaultCohort(change) {
 			state.PendingCohorts[pending] = false
 		}
 	}

@@ -58,7 +58,10 @@ func TestDerivedCohortIsThatOfTheActiveWorkstations(t *testing.T) {
 		})
 		return log.stateCohort(lungCohort)
 	}
+	suspendOutsider := newLog().voteForCohort("")
+	suspendOutsider.vote(governance.Change{Kind: governance.SuspendHospital, Name: "hospital-3"})
 	logs := map[string]*policyLog{
+		"the terms {":                    suspendOutsider.stateCohort("workstation-0").policyLog,
 		"valid":                          derived().join(0, 1, 2).release(0, 1, 2, 4, 5, 6).policyLog,
 		"valid with the same terms":      derived().voteForCohort("").abortRound().policyLog,
 		"valid after a later decision":   suspendAfterwards().abortRound().policyLog,

@@ -38,3 +38,8 @@ A history takes about 0.5 core-seconds. CI runs 16, which would show only some o
 ## Not covered
 
 Members' payload quotas, equivocations, large manifests, metrics, and logs of protocols 1 to 4.
+
+## Runs
+
+6,000 histories of 400 steps passed with the comparison of states, and 1,800 with the final draws after the other changes of protocol 6. In between, 409 failed in the driver itself,
+which had signed a round of protocol 5 with the update length of protocol 6.
