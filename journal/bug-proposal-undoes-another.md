@@ -19,7 +19,7 @@ The command copies the whole plan into the proposal. Reading the other commands 
 A change lists the digest of each value that it is derived from, in `Preconditions`. The ledger compares them when the proposal opens and when it is applied, and rejects it with the name of the value.
 It adds the precondition to terms that lack it. A proposal of terms from protocol 5 has none, and applies only while the study has its first terms.
 
-A tester then showed the same with a proposal of settings that was open across the upgrade. The upgrade now gives such a proposal a precondition for each part of the policy that it restates, and one of a model that of the manifest.
+A model's trial then showed the same with a proposal of settings that was open across the upgrade. The upgrade now gives such a proposal a precondition for each part of the policy that it restates, and one of a model that of the manifest.
 One that a later proposal has already outdated gets a precondition that never holds. The digest of a proposal omits the preconditions, so it stays the one that approvers have read.
 If a proposal with a lower ID changed the value before the upgrade, the state cannot tell whether the open one has copied it or means to change it, and it is applied as its text says.
 

@@ -287,11 +287,13 @@ func TestDamagedStoredUpdateIsDiscarded(t *testing.T) {
 		changed := slices.Clone(content)
 		changed[index]++
 		for _, damaged := range [][]byte{changed, content[:index]} {
-			if held, _, err := decodeHeldUpdate(damaged, agent.heldKey); err == nil {
-				t.Fatalf("%q gives %+v, expected an error", damaged, held)
+			requireNoError(t, os.WriteFile(path, damaged, 0o600))
+			if agent.loadHeldUpdate(); agent.stored != nil {
+				t.Fatalf("%q gives %+v, expected no update", damaged, agent.stored)
 			}
 		}
 	}
+	requireNoError(t, os.WriteFile(path, content, 0o600))
 	agent.heldKey[0]++
 	agent.loadHeldUpdate()
 	if _, err := os.Stat(path); agent.stored != nil || err == nil {

@@ -49,10 +49,17 @@ func TestLiarMovesNoDueTime(t *testing.T) {
 // Two honest validators restart together, so that only validator 0 has the first time. The liar supports their later
 // time until the member has stated it, and then that of validator 0.
 func TestLiarCannotRevertAStatedTime(t *testing.T) {
+	// Only the earlier outage starts the training time again.
+	for _, outageStart := range []time.Duration{time.Second, 20 * time.Second} {
+		t.Run(outageStart.String(), func(t *testing.T) { checkLiarAfterOutage(t, outageStart) })
+	}
+}
+
+func checkLiarAfterOutage(t *testing.T, outageStart time.Duration) {
 	const downtime = time.Minute
 	fixture := newTaskFixture(t)
 	fixture.issueTask(0)
-	fixture.RunFor(20 * time.Second) // An earlier outage would start the time again.
+	fixture.RunFor(outageStart)
 	offset := downtime
 	fixture.Intercept = func(envelope *nodetest.Envelope) { falsifyTimes(envelope, offset) }
 	fixture.restart(downtime, 2, 3)

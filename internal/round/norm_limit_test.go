@@ -97,7 +97,7 @@ func TestRepetitionsEndWithLimitsThatFit(t *testing.T) {
 		faultLimit := rapid.IntRange(1, 19).Draw(t, "faultLimit")
 		levels := model.NormLevels(drawLevels(t, "current", 0, 1, 1))
 		honest := drawLevels(t, "honest", 1, 2*faultLimit+1, 2*faultLimit+1)
-		maxRepeatedCount := 2 + int(slices.Max(honest)-slices.Min(honest))/2
+		maxRepeatedCount := min(1+int(slices.Max(honest)+3)/4, 2+int(slices.Max(honest)-slices.Min(honest))/2)
 		// The updates stay clipped at any limit, and the faulty hospitals report anew in each round.
 		for count, isRepeated := 0, true; isRepeated; count++ {
 			reports := listReports(slices.Concat(honest, drawLevels(t, "faulty", 0, 0, faultLimit)), isAlwaysClipped)

@@ -184,10 +184,10 @@ func (history *history) checkNoise(round *roundHistory) {
 	}
 }
 
-// countPayingHospitals counts the joined hospitals with a workstation whose credited uploads leave it a round of the
-// budget. isAnyUnable reports that some workstation has none left.
-func (study *studyHistory) countPayingHospitals(isJoined map[string]bool) (count int, isAnyUnable bool) {
-	canPay := map[string]bool{}
+// countPayingWorkstations counts, for each joined hospital that has any, the workstations whose credited uploads leave
+// them a round of the budget. isAnyUnable reports that some workstation has none left.
+func (study *studyHistory) countPayingWorkstations(isJoined map[string]bool) (counts []int, isAnyUnable bool) {
+	countsByHospital := map[string]int{}
 	for _, workstation := range study.workstations {
 		var releaseCount, paidCount uint64
 		for _, round := range study.rounds {
@@ -203,9 +203,9 @@ func (study *studyHistory) countPayingHospitals(isJoined map[string]bool) (count
 		}
 		if study.Privacy == membership.PrivacyDifferential && paidCount >= study.BudgetRoundCount {
 			isAnyUnable = true
-		} else if isJoined[workstation.home.name] {
-			canPay[workstation.home.name] = true
+		} else if isJoined[workstation.name] {
+			countsByHospital[workstation.home.name]++
 		}
 	}
-	return len(canPay), isAnyUnable
+	return slices.Sorted(maps.Values(countsByHospital)), isAnyUnable
 }

@@ -136,17 +136,20 @@ func (history *history) checkTaskExists(study *studyHistory, isJoined map[string
 			joinedCount++
 		}
 	}
-	payingCount, isAnyUnable := study.countPayingHospitals(isJoined)
+	payingCounts, isAnyUnable := study.countPayingWorkstations(isJoined)
 	isExhausted := study.Privacy == membership.PrivacyDifferential &&
 		(study.countNoisyReleases() >= study.BudgetRoundCount ||
-			isAnyUnable && payingCount < study.CollusionLimit+membership.MinSurvivorCount)
+			isAnyUnable && len(payingCounts) < study.CollusionLimit+membership.MinSurvivorCount)
 	isMissing := func(name string) bool { return !isJoined[name] }
 	isStopped := study.isEnded || study.isPaused || isExhausted || study.IsQuery && isUndecided ||
 		joinedCount < study.CollusionLimit+membership.MinSurvivorCount ||
 		slices.ContainsFunc(study.listCohort(), isMissing)
 	// A verdict suspends a hospital, and workstations without a budget can leave too few survivors.
 	hasVerdict := slices.ContainsFunc(history.rounds, func(round *roundHistory) bool { return round.hasVerdict })
-	if isStopped != (study.taskNumber == 0) && (isStopped || !hasVerdict && !isAnyUnable) {
+	maxSurvivorMinimum := math.Ceil(study.settings.MinSurvivorFraction * float64(len(study.workstations)))
+	mayLackSurvivors := isAnyUnable &&
+		float64(membership.SumWithoutLargest(payingCounts, study.CollusionLimit)) < maxSurvivorMinimum
+	if isStopped != (study.taskNumber == 0) && (isStopped || !hasVerdict && !mayLackSurvivors) {
 		world.fail("%s has task %d with %d joined hospitals, expected isStopped=%t",
 			study.Name, study.taskNumber, joinedCount, isStopped)
 	}

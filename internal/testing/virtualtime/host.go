@@ -24,17 +24,23 @@ type Host struct {
 // Now implements host.Host.
 func (host *Host) Now() time.Time { return host.StartTime.Add(host.Clock.Elapsed) }
 
-// After implements host.Host.
+// After implements host.Host. A canceled timer counts in Clock.EventCount at its cancellation instead of its expiry.
 func (host *Host) After(delay time.Duration, callback func()) (cancel func()) {
-	isCanceled := false
+	isPending := true
 	host.PostEvent(delay, func() {
-		if isCanceled {
-			host.Clock.EventCount-- // A real host has removed the timer, so it is no work.
-		} else {
+		if isPending {
+			isPending = false
 			callback()
+		} else {
+			host.Clock.EventCount--
 		}
 	})
-	return func() { isCanceled = true }
+	return func() {
+		if isPending {
+			isPending = false
+			host.Clock.EventCount++
+		}
+	}
 }
 
 // Go implements host.Host. The work and its completion are separate events, so a crash can fall before or between them.
