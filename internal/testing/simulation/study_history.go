@@ -187,13 +187,16 @@ func (history *history) recordStudy(entry *auditlog.Study) {
 		study.servedCount = min(study.servedCount, minServedCount-1)
 		world.count("studies: changed terms")
 	}
-	isComplete := study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit || study.isQueryPaid()
-	if entry.IsEnded && !isComplete && !study.isEndApproved {
-		world.fail("%s ends after %d of %d releases", study.Name, study.countReleases(), study.RoundLimit)
-	}
 	study.terms = entry.Terms
 	study.termsDigest = entry.TermsDigest
 	study.isEnded = entry.IsEnded
+	isComplete := study.RoundLimit > 0 && study.countReleases() >= study.RoundLimit || study.isQueryPaid()
+	// The ledger ends an exact query whose answer could be subtracted from a released one.
+	isOverlapped := slices.ContainsFunc(history.listOverlappingQueries(entry.Terms.Plan),
+		func(other *studyHistory) bool { return other.countReleases() > 0 })
+	if entry.IsEnded && !isComplete && !isOverlapped && !study.isEndApproved {
+		world.fail("%s ends after %d of %d releases", study.Name, study.countReleases(), study.RoundLimit)
+	}
 }
 
 func (history *history) startStudy(study *studyHistory, entry *auditlog.Study) {
