@@ -226,12 +226,16 @@ func (update *update) checkValues(tensorIndex int) (bitCount int) {
 // leave each one fewer bits. An unchanged tensor requests what it has.
 func (update *update) countRequestedDigits(bitCounts []int) TensorFormats {
 	encoding := update.encoding
+	// Digits that have ended the packing stay. Fewer would bring it back, and with it the need for more.
+	isPackingEnded := encoding.IsPacked && update.budgets.packing.ranges == nil
 	for digitBits := maxDigitBits; ; {
 		encoding.Formats = update.manifest.BuildTensorFormats(func(index int) TensorFormat {
-			if update.tensors[index].squaredNorm == 0 {
-				return update.encoding.Formats.GetFormat(index) & MaxRequestedDigitCount
+			current := update.encoding.Formats.GetFormat(index) & MaxRequestedDigitCount
+			needed := TensorFormat(min(MaxRequestedDigitCount, (bitCounts[index]+digitBits-1)/digitBits))
+			if update.tensors[index].squaredNorm == 0 || isPackingEnded {
+				return max(current, needed)
 			}
-			return TensorFormat(min(MaxRequestedDigitCount, (bitCounts[index]+digitBits-1)/digitBits))
+			return needed
 		})
 		if encoding.Formats == nil {
 			return nil

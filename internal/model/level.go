@@ -19,8 +19,8 @@ const (
 	UnitNormLevel NormLevel = 401
 	// MaxNormLevel is the level of MaxLevelNorm.
 	MaxNormLevel = UnitNormLevel + 400
-	// MaxLevelCount bounds the size of levels and formats in requests, batches and snapshots. The limit of a later
-	// tensor follows its values.
+	// MaxLevelCount bounds the size of levels and formats in requests, batches and snapshots. All later tensors
+	// share the last level, and have no format.
 	MaxLevelCount = 10_000
 
 	// A level above shortLevelOffset by at most maxShortLevel is encoded in one byte, and any other but 0 in two.
@@ -104,8 +104,8 @@ func (levels NormLevels) Validate() error {
 
 // GetLevel returns the level of the tensor with tensorIndex.
 func (levels NormLevels) GetLevel(tensorIndex int) NormLevel {
-	if tensorIndex < len(levels) {
-		return levels[tensorIndex]
+	if index := min(tensorIndex, MaxLevelCount-1); index < len(levels) {
+		return levels[index]
 	}
 	return 0
 }
@@ -137,7 +137,7 @@ func (manifest *Manifest) BuildNormLevels(computeLevel func(tensorIndex int) Nor
 func mapEncodedTensors[T ~uint8 | ~uint16](manifest *Manifest, computeValue func(tensorIndex int) T) []T {
 	values := make([]T, min(len(manifest.Tensors), MaxLevelCount))
 	for index, spec := range manifest.Tensors[:len(values)] {
-		if spec.isEncoded() {
+		if spec.isEncoded() || index == MaxLevelCount-1 {
 			values[index] = computeValue(index)
 		}
 	}

@@ -130,3 +130,21 @@ func TestMaxNormLimitCoversATensorWithoutALevel(t *testing.T) {
 		t.Errorf("norm_limit=%g, expected the largest of %v", actual, limits)
 	}
 }
+
+func TestTensorsBeyondTheLevelCountShareTheLastLevel(t *testing.T) {
+	buildModel := func(last float64) []byte {
+		var tensors []safetensors.Tensor
+		for index := range MaxLevelCount - 1 {
+			tensors = append(tensors, newF32(strconv.Itoa(index), last/1e4))
+		}
+		tensors = append(tensors, newCounter(strconv.Itoa(MaxLevelCount-1), 0))
+		return buildFile(nil, append(tensors, newF32(strconv.Itoa(MaxLevelCount), last))...)
+	}
+	manifest, global := inferModel(buildModel(0))
+	encoding := newPlainEncoding(0, 1)
+	_, clipping := runRound(manifest, global, buildModel(1e4), encoding)
+	encoding.NormLevels = manifest.ComputeMedianLevels([]NormReport{{Levels: clipping.Levels, SampleCount: 1}})
+	if _, clipping := runRound(manifest, global, buildModel(1e4), encoding); clipping.IsClipped() {
+		t.Errorf("the clipping factors are %v, expected none", clipping.TensorFactors)
+	}
+}

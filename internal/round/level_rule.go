@@ -126,7 +126,9 @@ func (tensor tensorReports) countFlag(flag model.TensorFormat) (count int) {
 // that are each hospital's largest among them, and get a level only if an honest hospital trains one by as much.
 func listTensorReports(manifest *model.Manifest, reports []HospitalReport, threshold int) []tensorReports {
 	tensors := make([]tensorReports, min(len(manifest.Tensors), model.MaxLevelCount))
-	shared := selectTensor(reports, model.MaxLevelCount)
+	shared := selectTensor(reports, 0)
+	clear(shared.levels)
+	clear(shared.formats)
 	for index := range tensors {
 		tensor := selectTensor(reports, index)
 		tensors[index] = tensor
