@@ -43,5 +43,4 @@ and check-in must last `check_in_timeout` longer than both that time and the stu
 Two failures of the first sweeps were errors of that check: a time that had already passed, and a workstation that had checked in before it trained again.
 With hours, the limit on events failed, because each tick cancels a timer for the deadline and the simulator counted all of them at that moment. It now counts a canceled timer at its cancellation.
 
-The final sweeps passed 222 schedules, of which 12 had up to 3 hours. With `--stalls`, 2 of 20 more missed the limit on progress, in a combination that no regular sweep has.
-In the one that was traced, seed 17, the due time was right, but two validators that restarted every 2 s counted only three quarters of the round's age and less of its grace period.
+The final sweeps passed 222 schedules, of which 12 had up to 3 hours. With `--stalls`, 2 of 20 more showed [a fault](bug-restart-loops-prolong-a-training-time.md), and 40 passed after its fix.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/memorystore"
@@ -269,5 +270,37 @@ func TestOutageJustAfterATaskUsesUpNoTrainingTime(t *testing.T) {
 			fixture.requireStatedTime(stated, 0, 3)
 			fixture.requireCheckInEnd(stated, nodetest.PhaseTimeout)
 		})
+	}
+}
+
+func TestRestartLoopDoesNotProlongATrainingTime(t *testing.T) {
+	for _, hasCheckIn := range []bool{false, true} {
+		fixture := newTaskFixture(t)
+		fixture.issueTask(0)
+		number := fixture.GetSnapshot().Domain.Round
+		if hasCheckIn {
+			fixture.CheckIn(fixture.joined[0])
+		}
+		// Validator 1 states no deadline, so the restarted ones cannot adopt that of f+1 peers.
+		fixture.Intercept = func(envelope *nodetest.Envelope) {
+			if envelope.From == 1 && envelope.Message.Kind == wire.KindPeerStatus {
+				status := nodetest.Decode[peers.Status](envelope.Message.Header)
+				status.Remaining, status.IsDue = 0, false
+				envelope.Message = wire.NewMessage(wire.KindPeerStatus, status)
+			}
+		}
+		endAt := fixture.issuedAt + trainingTime + 2*time.Minute
+		for fixture.Elapsed < endAt && fixture.GetSnapshot().Domain.Round == number {
+			fixture.RunFor(2 * time.Second)
+			for _, validator := range fixture.Validators[2:] {
+				validator.Stop()
+				validator.Start()
+			}
+		}
+		elapsed := fixture.Elapsed - fixture.issuedAt
+		if elapsed < trainingTime+nodetest.PhaseTimeout || fixture.GetSnapshot().Domain.Round == number {
+			t.Errorf("hasCheckIn=%t: the round lasts %v or more, expected %v and under 2m beyond it",
+				hasCheckIn, elapsed, trainingTime+nodetest.PhaseTimeout)
+		}
 	}
 }

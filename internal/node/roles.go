@@ -259,7 +259,10 @@ func (manager *roleManager) updateCheckIn() (canStartTimer bool) {
 	now := manager.Host.Now()
 	age := timer.GetAge()
 	start := state.GetCheckInStart()
-	isDue := age >= start.Latest && !now.Before(timer.TaskDueAt)
+	// Each restart loses a part of the age, which adds up over a long training time. The peers restore TaskDueAt.
+	isScheduled := age >= start.Latest ||
+		start.Earliest > 0 && !now.Before(timer.TaskDueAt.Add(start.Latest-start.Earliest))
+	isDue := isScheduled && !now.Before(timer.TaskDueAt)
 	isJoinOver := !state.JoinDeadline.IsZero() && !now.Before(state.JoinDeadline)
 	isEndNeeded := state.Governance.IsChangeWaiting() || isJoinOver ||
 		!isDue && len(manager.demand.listAwaitedStudies(true)) > 0

@@ -47,6 +47,12 @@ func (timer *Timer) startWithinTimeLimit(now time.Time) {
 			timer.resumption.RecordRestart(now)
 		}
 	}
+	// The record lacks what each process has not saved, which adds up over a training time. TaskDueAt does not.
+	if timer.phase == protocol.PhaseCheckIn && !timer.TaskDueAt.IsZero() {
+		timeout := time.Duration(timer.state.Study.Settings.CheckInTimeout)
+		timer.timeLimit.Remaining = min(timer.timeLimit.Remaining, length+(timeLimitFactor-1)*timeout)
+		timer.timeLimit.UntilDeadline = 0
+	}
 	// A pause may have moved the deadline beyond the end of the period, from which GetWindow computes it.
 	length = max(length, timer.timeLimit.UntilDeadline)
 	deadline = now.Add(min(length, timer.timeLimit.Remaining))
