@@ -223,6 +223,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Restart loops prolonged a long training time](bug-restart-loops-prolong-a-training-time.md) | |
 | [Tensors whose steps vary by many decades get flags and repetitions](bug-tiny-steps-of-few-hospitals.md) | |
 | [With `update_bits=15`, a small VQ-VAE repeated nearly every round](bug-packing-and-digits-alternated.md) | |
 | [The upgrade ended an exact query that a hospital had left for a moment](bug-upgrade-ended-a-waiting-exact-query.md) | |
