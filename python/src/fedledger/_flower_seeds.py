@@ -1,5 +1,7 @@
 """Gives each message the generators that a new import of a Flower app would have, as on a SuperNode."""
 
+import ast
+import inspect
 import pkgutil
 import random
 import sys
@@ -14,7 +16,7 @@ import numpy as np
 
 from fedledger._random import save_generators
 
-# A larger seed is likely to come from the clock or the operating system, so a new import would have another.
+# A larger seed that is no literal of the app is likely to come from the clock or the operating system.
 # In doubt a generator is not restored, because that could repeat secret noise. The limit admits a date as YYYYMMDD.
 _MAX_CONSTANT_SEED = 1 << 25
 
@@ -49,7 +51,9 @@ def save_seeds(module_name: str = "__main__", seeded_ids: Container[int] = ()) -
         "torch": torch is not None and _is_constant(torch.initial_seed()),
     }
     setters = [save_generators([name for name in is_seeded if is_seeded[name]])]
-    for value in _list_app_variables(module_name):
+    for value in [
+        value for module in _list_app_modules(module_name) for value in getattr(module, "__dict__", {}).values()
+    ]:
         if type(value) is random.Random and id(value) in seeded_ids:
             setters.append(partial(value.setstate, value.getstate()))
         elif type(value) is np.random.Generator and _has_constant_entropy(value.bit_generator):
@@ -66,8 +70,8 @@ def save_seeds(module_name: str = "__main__", seeded_ids: Container[int] = ()) -
     return restore_seeds
 
 
-def _list_app_variables(module_name: str) -> Iterator[Any]:
-    """Yield the global variables of the app's package, and of the modules that are not installed."""
+def _list_app_modules(module_name: str) -> Iterator[Any]:
+    """Yield the modules of the app's package, and those that are not installed."""
     for name, module in list(sys.modules.items()):
         variables = getattr(module, "__dict__", {})
         path = Path(variables.get("__file__") or random.__file__)
@@ -75,11 +79,23 @@ def _list_app_variables(module_name: str) -> Iterator[Any]:
             Path(random.__file__).parent
         )
         if name.partition(".")[0] == module_name.partition(".")[0] or not is_installed:
-            yield from list(variables.values())
+            yield module
 
 
 def _is_constant(seed: object) -> bool:
-    return isinstance(seed, Integral) and int(seed) < _MAX_CONSTANT_SEED
+    if not isinstance(seed, Integral):
+        return False
+    return int(seed) < _MAX_CONSTANT_SEED or any(
+        int(seed) in _list_literals(module) for module in _list_app_modules("")
+    )
+
+
+def _list_literals(module: Any) -> list[object]:
+    try:
+        tree = ast.parse(inspect.getsource(module))
+    except (OSError, TypeError, SyntaxError):
+        return []
+    return [node.value for node in ast.walk(tree) if isinstance(node, ast.Constant)]
 
 
 def _has_constant_seed(call: Any) -> bool:
