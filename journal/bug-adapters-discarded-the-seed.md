@@ -11,7 +11,7 @@ The others, and all of them around mods, still get secret seeds. Restoring all w
 fedledger's rounding and noise never used the global generators.
 
 A second trial found two more forms. A module's `default_rng(42)` or `torch.Generator` advanced between messages, so generators in the variables of the app's modules are restored too. A seed of 2²⁵ or more
-counts as a secret or the time, and is not, unless it is a literal in the app's source, as a trial with 123456789 required. Importing again for each message was rejected on paper, because it repeats the loading of data and calls that a process may make only once.
+counts as a secret or the time, and is not, unless it is at most 10,000 above a literal of the app's source, as a trial with 123456789 plus the site's number required. Importing again for each message was rejected on paper, because it repeats the loading of data and calls that a process may make only once.
 The class `Adapter` is created after the import, so it reads the seeds that PyTorch and NumPy record (`test_adapter_keeps_a_constant_seed_but_no_secret_one`).
 An NVFlare script's seed in an imported module applied only to its first run, until [each run got a new interpreter](bug-nvflare-scripts-lost-rounds.md).
 

@@ -19,6 +19,8 @@ from fedledger._random import save_generators
 # A larger seed that is no literal of the app is likely to come from the clock or the operating system.
 # In doubt a generator is not restored, because that could repeat secret noise. The limit admits a date as YYYYMMDD.
 _MAX_CONSTANT_SEED = 1 << 25
+# An app often adds the number of its site to a literal.
+_MAX_SITE_OFFSET = 10_000
 
 
 def import_with_seeds(name: str) -> tuple[Any, Callable[[], None]]:
@@ -85,17 +87,16 @@ def _list_app_modules(module_name: str) -> Iterator[Any]:
 def _is_constant(seed: object) -> bool:
     if not isinstance(seed, Integral):
         return False
-    return int(seed) < _MAX_CONSTANT_SEED or any(
-        int(seed) in _list_literals(module) for module in _list_app_modules("")
-    )
+    literals = (literal for module in _list_app_modules("") for literal in _list_literals(module))
+    return int(seed) < _MAX_CONSTANT_SEED or any(0 <= int(seed) - literal <= _MAX_SITE_OFFSET for literal in literals)
 
 
-def _list_literals(module: Any) -> list[object]:
+def _list_literals(module: Any) -> list[int]:
     try:
         tree = ast.parse(inspect.getsource(module))
     except (OSError, TypeError, SyntaxError):
         return []
-    return [node.value for node in ast.walk(tree) if isinstance(node, ast.Constant)]
+    return [node.value for node in ast.walk(tree) if isinstance(node, ast.Constant) and isinstance(node.value, int)]
 
 
 def _has_constant_seed(call: Any) -> bool:

@@ -157,7 +157,7 @@ def test_server_round_counts_applied_rounds_and_the_app_keeps_its_seed() -> None
 SEEDED_APP = """import random, time, numpy
 from flwr.client import ClientApp, NumPyClient
 numpy.random.seed(7)
-seeded = numpy.random.default_rng(123_456_789)
+seeded = numpy.random.default_rng(123_456_789 + 3)
 legacy = numpy.random.RandomState(7)
 plain = random.Random(7)
 unseeded = numpy.random.default_rng()
@@ -202,7 +202,7 @@ def test_client_instance_does_not_repeat_its_draws() -> None:
     [
         "np.random.seed(0); fedledger.seed_generators(); generator = np.random",
         "generator = np.random.RandomState(np.frombuffer(os.urandom(2496), np.uint32))",
-        "np.random.seed(10**9 + 7); generator = np.random",
+        "np.random.seed(2**30 + 7); generator = np.random",
     ],
 )
 def test_secret_seed_is_not_restored(source: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
