@@ -19,6 +19,7 @@ A proposal of more `rounds` divides what the workstation with the least has left
 
 **Still open.** An upload that is masked but not credited costs its agent a round too. The ledger sees the same as after a failed trainer, which costs nothing, and an exhausted agent
 is silent like one that is off. Only a new, signed report of the agents could tell these apart. Aborts before the upgrade are not counted either.
+A model's trial found that the upgrade's own abort was not, which it now is (`round.TestUpgradeChargesTheUploadsOfTheRoundThatItAborts`).
 
 ## An abort still ends a query with noise
 

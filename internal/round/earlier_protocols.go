@@ -217,6 +217,7 @@ func (round earlierRound) endForUpgrade(block *protocol.FinalizedBlock, version 
 	default:
 		state.failRound(interruption)
 	}
+	state.isEndedByUpgrade = true
 	state.Governance.RecordUpgrade()
 	next := state.buildNextSnapshot(block, version)
 	// No hospital is at fault for the failure of this round, but an earlier failure still needs its investigation.

@@ -170,3 +170,22 @@ func TestExactQueryOfProtocol5WaitsForAHospitalThatHasLeft(t *testing.T) {
 	ledger.endForChange()
 	ledger.publishRound(1)
 }
+
+func TestUpgradeChargesTheUploadsOfTheRoundThatItAborts(t *testing.T) {
+	state := newEarlierFixture(5, func(members *membership.Membership) {
+		if err := members.Settings.Update(newDifferentialSettings(3)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	state.sealRoster()
+	manifest := protocol.BatchManifest{
+		Commitment:        protocol.BatchCommitment{Members: []protocol.BatchMember{{Workstation: 0}}},
+		Countersignatures: make([]protocol.Countersignature, 1),
+	}
+	state.executeEarlier(newPayload(0, protocol.PayloadBatch, protocol.BatchCertificate{Manifest: manifest}))
+	upgrade := newPayload(0, protocol.PayloadUpgrade, protocol.Upgrade{})
+	_, next := state.ExecuteBlock(
+		&protocol.FinalizedBlock{Height: state.Height + 1, Payloads: []*protocol.Payload{upgrade}})
+	requireEqual(t, "the uploads' cost", next.AbortedRho, state.Study.Settings.RoundRho)
+	requireEqual(t, "what workstation 0 has prepaid", next.PrepaidRhos[0], state.Study.Settings.RoundRho)
+}

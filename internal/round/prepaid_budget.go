@@ -12,7 +12,7 @@ import (
 
 // chargePrepaidRhos returns the next StudyState.PrepaidRhos of the round's study, which has differential privacy.
 func (state *State) chargePrepaidRhos() map[uint32]differential.Decimal {
-	if state.Roster == nil || state.Snapshot.IsBeforeProtocol6() {
+	if state.Roster == nil || state.Snapshot.IsBeforeProtocol6() && !state.isEndedByUpgrade {
 		return state.StudyState.PrepaidRhos
 	}
 	roundRho := state.Study.Settings.RoundRho

@@ -97,6 +97,8 @@ type State struct {
 	evaluation protocol.EvaluationSummary
 	// reportHistory is StudyState.ReportHistory with the round's own result.
 	reportHistory ReportHistory
+	// isEndedByUpgrade is set if the next round is the first of protocol 6.
+	isEndedByUpgrade bool
 	// migrated is nil unless an earlier protocol version opened the round.
 	migrated legacyRound
 }
