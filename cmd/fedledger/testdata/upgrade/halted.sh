@@ -30,6 +30,7 @@ for name in "${hospitals[@]}"; do start_workstation "$name-ct"; done
 wait_for_credit "${hospitals[@]}"
 expect_failure 'not halted' fedledger governance end-halt --directory south
 check_studies
+audit_log
 cmp -n "$(wc -c < old-entries.jsonl)" old-entries.jsonl log/entries.jsonl
 tail -n +"$(($(wc -l < old-entries.jsonl) + 1))" log/entries.jsonl > new-entries.jsonl
 head -n 1 new-entries.jsonl | grep '"type":"upgrade"'

@@ -95,5 +95,4 @@ check_studies() {
   pause_founding_study
   for study in "${studies[@]}"; do train_study $study 1; done
   resume_founding_study
-  audit_log
 }
