@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"errors"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -102,5 +104,23 @@ func TestCollusionLimitFollowsTheRemovalOfAValidator(t *testing.T) {
 		"has not joined":            setValidators(newLog(), true).stateTerms(lowered).release(0, 1, 2),
 		"expected at most f=1":      setValidators(newLog(), true).release(0, 1, 2, 3),
 		"but the approved ones are": newLog().stateTerms(lowered),
+	})
+}
+
+func TestForgedCohortIsRejectedBesideALaterDecision(t *testing.T) {
+	const other = "workstation-0,workstation-1,workstation-2"
+	log := newStudyLog(newLungPlan()).voteForCohort(other).stateCohort(other).voteForCohort("")
+	log.vote(governance.Change{Kind: governance.SuspendHospital, Name: "hospital-2"})
+	log.appendEntry(auditlog.Hospital{
+		Header: log.newHeader(auditlog.TypeHospital), Hospital: "hospital-2", IsSuspended: true,
+	})
+	directory := log.stateCohort("workstation-0").abortRound().writeDirectory(t)
+	knownissue.ExpectFailure(t, "the auditor takes the stated cohort", func() error {
+		_, err := Verify(t.Context(), log.genesis, directory)
+		if err == nil {
+			return errors.New("a cohort of one workstation is valid, expected tampered")
+		}
+		requireError(t, err, ErrTampered, "")
+		return nil
 	})
 }

@@ -75,9 +75,10 @@ compare-flower: build .tools/python-flower/installed ## Time Flower's SecAgg+ an
 compare-accuracy: build $(EXAMPLE_ENVIRONMENT)/installed ## Compare with plain federated averaging, e.g. COMPARE_FLAGS=resnet
 	$(WITH_BINARIES) $(EXAMPLE_ENVIRONMENT)/bin/python python/tools/compare_accuracy.py $(COMPARE_FLAGS)
 
+# The examples start PyTorch in many processes, which takes twice as long without its bytecode.
 .tools/python-%/installed: python/requirements/%.txt python/pyproject.toml
 	$(PYTHON) -m venv $(@D)
-	$(@D)/bin/pip install --quiet --no-compile --requirement $< --editable ./python
+	$(@D)/bin/pip install --quiet $(if $(filter examples,$*),,--no-compile) --requirement $< --editable ./python
 	touch $@
 
 $(EXAMPLE_ENVIRONMENT)/installed: python/requirements/test.txt python/requirements/flower.txt

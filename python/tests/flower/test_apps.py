@@ -215,6 +215,19 @@ def test_secret_seed_is_not_restored(source: str, tmp_path: Path, monkeypatch: p
     assert generator.random() != first
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a RandomState forgets its seed at its first draw")
+def test_seed_of_a_generator_that_draws_during_the_import_is_restored(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "split.py").write_text("import numpy as np\ngenerator = np.random.RandomState(7)\ngenerator.random()")
+    monkeypatch.syspath_prepend(tmp_path)
+    generator, restore_seeds = import_with_seeds("split:generator")
+    del sys.modules["split"]
+    first = generator.random()
+    restore_seeds()
+    assert generator.random() == first
+
+
 def test_seed_of_the_module_applies_to_each_message(tmp_path: Path) -> None:
     fedledger.save_model({"weight": np.zeros(4)}, tmp_path / "input")
     (tmp_path / "client.py").write_text(SEEDED_APP)
