@@ -12,6 +12,8 @@ type actor struct {
 	resume func() (struct{}, bool)
 	// waitCount identifies the current wait, so that the timer of an earlier one is ignored.
 	waitCount int
+	// hasReturned is set once the actor's function has returned, so that it has no wait to interrupt.
+	hasReturned bool
 }
 
 // actorStop is the panic value that unwinds an actor at the end of a run.
@@ -28,6 +30,7 @@ func (world *world) startActor(run func(*actor)) {
 		}()
 		started.yield = yield
 		run(started)
+		started.hasReturned = true
 	})
 	world.stopActors = append(world.stopActors, stop)
 	world.RunAfter(0, func() { started.resume() })
@@ -40,7 +43,11 @@ func (actor *actor) sleep(duration time.Duration) {
 }
 
 // interruptWait ends the actor's current wait in a later event, so another actor may call it.
-func (actor *actor) interruptWait() { actor.endWaitAfter(0) }
+func (actor *actor) interruptWait() {
+	if !actor.hasReturned {
+		actor.endWaitAfter(0)
+	}
+}
 
 func (actor *actor) endWaitAfter(duration time.Duration) {
 	waitCount := actor.waitCount

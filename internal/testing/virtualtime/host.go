@@ -27,13 +27,16 @@ func (host *Host) Now() time.Time { return host.StartTime.Add(host.Clock.Elapsed
 // After implements host.Host. A canceled timer counts in Clock.EventCount at its cancellation instead of its expiry.
 func (host *Host) After(delay time.Duration, callback func()) (cancel func()) {
 	isPending := true
-	host.PostEvent(delay, func() {
-		if isPending {
-			isPending = false
-			callback()
-		} else {
-			host.Clock.EventCount--
+	host.Clock.RunAfter(delay, func() {
+		if !isPending {
+			host.Clock.EventCount-- // RunEvent would drop this after a crash.
 		}
+		host.RunEvent(func() {
+			if isPending {
+				isPending = false
+				callback()
+			}
+		})
 	})
 	return func() {
 		if isPending {
