@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Review of the tests that changed with protocol 6](review-of-tests-changed-for-protocol-6.md) | |
 | [Wrong model files that still pass](model-files-that-pass.md) | |
 | [Simulating deletions, halts and changes of studies](simulating-changes-of-studies.md) | |
 | [Access and acceptances that outlast a decision](remaining-access.md) | |
