@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tavora.example/fedledger/internal/cli/localcluster"
+	"tavora.example/fedledger/internal/cli/operator"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/testing/memorynet"
+	"tavora.example/fedledger/internal/testing/querytest"
+	"tavora.example/fedledger/internal/transport"
+	"tavora.example/fedledger/internal/validator"
+)
+
+// startMemoryValidators runs validators on in-memory connections until the test ends. It replaces
+// transport.DialContext, so its test must not be parallel.
+func startMemoryValidators(t *testing.T) localcluster.Layout {
+	layout := localcluster.Layout{Directory: t.TempDir()}
+	consortium := localcluster.Consortium{
+		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 1,
+	}
+	consortium.Manifest, consortium.Model = model.NewFlatModel(2)
+	for range membership.MinValidators {
+		consortium.Hospitals = append(consortium.Hospitals,
+			localcluster.Hospital{Address: memorynet.NewAddress(), WorkstationCount: 1})
+	}
+	if _, err := localcluster.Found(layout, consortium); err != nil {
+		t.Fatal(err)
+	}
+	previousDial := transport.DialContext
+	transport.DialContext = memorynet.DialContext
+	var validators sync.WaitGroup
+	t.Cleanup(func() {
+		validators.Wait()
+		time.Sleep(2 * time.Minute) // The goroutines of closed connections must end before the virtual clock stops.
+		transport.DialContext = previousDial
+	})
+	for index, hospital := range consortium.Hospitals {
+		options := validator.Options{
+			Directory: layout.GetValidatorDirectory(index), Logger: slog.New(slog.DiscardHandler),
+			Listener: memorynet.Listen(hospital.Address, 10*time.Millisecond),
+		}
+		validators.Go(func() {
+			if err := validator.Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return layout
+}
+
+func executeCommand(ctx context.Context, directory string, arguments ...string) error {
+	root := NewRootCommand()
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetArgs(append(arguments, "--directory", directory))
+	return root.ExecuteContext(ctx)
+}
+
+// createCountQuery has a quorum approve the query "ages".
+func createCountQuery(t *testing.T, layout localcluster.Layout) {
+	requireSuccess := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "query.toml")
+	definition := "name = 'ages'\n" + querytest.Exact + "questions = [{kind = 'count'}]"
+	requireSuccess(os.WriteFile(path, []byte(definition), 0o600))
+	proposer := layout.GetValidatorDirectory(0)
+	requireSuccess(executeCommand(t.Context(), proposer, "validator", "status", "--wait"))
+	requireSuccess(executeCommand(t.Context(), proposer, "governance", "propose", "query", path))
+	time.Sleep(time.Second)
+	for _, index := range []int{1, 2} {
+		client, err := operator.NewClient(layout.GetValidatorDirectory(index), "")
+		requireSuccess(err)
+		t.Cleanup(client.Close)
+		requireSuccess(client.ApproveProposal(t.Context(), 1, nil))
+	}
+	requireSuccess(executeCommand(t.Context(), proposer, "governance", "show", "1", "--wait"))
+}
+
+func TestQueryResultWaitsForAPendingJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout := startMemoryValidators(t)
+		createCountQuery(t, layout)
+		// No workstation runs, so a command that waits for the answer ends at its timeout.
+		checkWait := func(index int, joinFlag string) error {
+			directory := layout.GetValidatorDirectory(index)
+			if err := executeCommand(t.Context(), directory, "study", "join", "ages", joinFlag); err != nil {
+				t.Fatal(err)
+			}
+			err := executeCommand(t.Context(), directory, "query", "result", "ages", "--wait", "--timeout=10s")
+			if strings.Contains(fmt.Sprint(err), "--timeout of 10s has passed") {
+				return nil
+			} else if !strings.Contains(fmt.Sprint(err), "not_joined") {
+				t.Fatalf("error is %v, expected the timeout or not_joined", err)
+			}
+			return err
+		}
+		if err := checkWait(0, "--wait=true"); err != nil {
+			t.Fatal(err)
+		}
+		// This join opens a new round for the next one, and that round cannot end before its idle timeout.
+		if err := executeCommand(t.Context(), layout.GetValidatorDirectory(1), "study", "join", "ages",
+			"--wait"); err != nil {
+			t.Fatal(err)
+		}
+		knownissue.ExpectFailure(t, "'query result --wait' refuses a hospital whose join waits for the round's end",
+			func() error { return checkWait(2, "--wait=false") })
+	})
+}
