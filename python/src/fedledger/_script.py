@@ -18,6 +18,8 @@ from fedledger._task import Task
 _LOGGER = logging.getLogger("fedledger")
 _RESTARTED_VARIABLE = "FEDLEDGER_SCRIPT_PROCESS"
 _THREAD_TIMEOUT_SECONDS = 30
+# A thread that is older than the last task, such as a monitor, usually never ends.
+_OLDER_THREAD_TIMEOUT_SECONDS = 3
 _INHERITED_DAEMON: Any = 2
 """A true value for `Thread.daemon` that tells the script's ordinary threads from those that it has made daemons."""
 
@@ -46,6 +48,7 @@ class Script:
         self._is_idle = False
         self._is_stopping = False
         self._environment = dict(os.environ)
+        self._older_threads: list[threading.Thread] = []
 
     def start_script(self) -> None:
         """Run the script until it requests its first task. Only a failure of the first process is raised."""
@@ -66,6 +69,7 @@ class Script:
             self._raise_error()  # A failed start costs one round.
             self._restart_process()  # The new process gets this task again.
         with self._condition:
+            self._older_threads = threading.enumerate()
             self._task = task
             self._is_idle = False
             self._condition.notify_all()
@@ -136,12 +140,13 @@ class Script:
     def _restart_process(self) -> None:
         # These steps of an exit finish what the script has left to threads and in buffers.
         threading._shutdown()  # type: ignore[attr-defined]
-        deadline = time.monotonic() + _THREAD_TIMEOUT_SECONDS
+        ended_at = time.monotonic()
         for thread in threading.enumerate():
             if thread.daemon == _INHERITED_DAEMON:
-                thread.join(max(0, deadline - time.monotonic()))
+                timeout = _OLDER_THREAD_TIMEOUT_SECONDS if thread in self._older_threads else _THREAD_TIMEOUT_SECONDS
+                thread.join(max(0, ended_at + timeout - time.monotonic()))
                 if thread.is_alive():
-                    _LOGGER.warning("the restart ends %s, %d s after its script", thread.name, _THREAD_TIMEOUT_SECONDS)
+                    _LOGGER.warning("the restart ends %s, %d s after its script", thread.name, timeout)
         atexit._run_exitfuncs()
         gc.collect()
         with suppress(OSError, ValueError):

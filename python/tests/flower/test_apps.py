@@ -315,3 +315,15 @@ def test_integral_float_is_a_sample_count() -> None:
 def test_other_floats_are_not_sample_counts(sample_count: float) -> None:
     with pytest.raises(ValueError, match="expected a positive integer"):
         run_round(create_counting_adapter(sample_count))
+
+
+def test_literal_seed_of_an_installed_app_is_restored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    directory = tmp_path / "site-packages"
+    directory.mkdir()
+    (directory / "installed.py").write_text("import numpy as np\ngenerator = np.random.default_rng(987_000_321)")
+    monkeypatch.syspath_prepend(directory)
+    generator, restore_seeds = import_with_seeds("installed:generator")
+    del sys.modules["installed"]
+    first = generator.random()
+    restore_seeds()
+    assert generator.random() == first
