@@ -224,6 +224,22 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A waiting study never learns of a new standby or address](bug-waiting-study-misses-a-standby.md) | |
+| [A standby doubles the time of its member's download](bug-standby-doubles-the-download.md) | |
+| [Spread uploads on a slow link delay the close](bug-spread-uploads-delay-the-close.md) | |
+| [A restarted validator fetches snapshots without end](bug-snapshots-without-end.md) | |
+| [An installed Flower app lost its large literal seed](bug-seed-of-an-installed-flower-app.md) | |
+| [The recovery steps omit studies](bug-recovery-steps-omit-studies.md) | |
+| [`query result --wait` refuses a hospital that has just joined](bug-query-result-refuses-a-pending-join.md) | |
+| [The restart of an NVFlare script waited 30 s for an endless thread](bug-nvflare-restart-waited-for-a-monitor.md) | |
+| [Many tensors or named workstations take quadratic time](bug-many-tensors-or-names-take-quadratic-time.md) | |
+| [A link-local address is accepted](bug-link-local-address-is-accepted.md) | |
+| [An interrupted restore cannot be repeated](bug-interrupted-restore-cannot-be-repeated.md) | |
+| [A hospital that has fallen behind never gets a large frozen model](bug-frozen-model-never-arrives.md) | |
+| [Workstations that start together never finish their first download](bug-first-downloads-never-finish.md) | |
+| [The dashboard misleads about budgets, queries and enrollments](bug-dashboard-misleads-about-studies.md) | |
+| [Clients keep waiting for a study that is left or deleted](bug-clients-wait-for-a-deleted-study.md) | |
+| [A study's backoff ends too late or too early](bug-backoff-ends-wrongly.md) | |
 | [Restart loops prolonged a long training time](bug-restart-loops-prolong-a-training-time.md) | |
 | [Tensors whose steps vary by many decades get flags and repetitions](bug-tiny-steps-of-few-hospitals.md) | |
 | [With `update_bits=15`, a small VQ-VAE repeated nearly every round](bug-packing-and-digits-alternated.md) | |
