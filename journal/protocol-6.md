@@ -47,3 +47,14 @@ auditor's rules for studies have never seen. So a round of protocol 5 always end
 | A halted consortium with studies, in which one validator has voted to go on, one has missed the halt, and one starts from a backup | `TestUpgradeAfterAHalt` |
 
 The last two need the old binary, so `make test-upgrade` runs them. It is now part of CI.
+
+## Speed
+
+`full-count` on 32 otherwise idle cores, alternating 472dff7 with c6868d6f. Each figure is the median `round_s` of one run's three rounds.
+
+| Commit | Runs |
+|---|---|
+| 472dff7 | 8.7, 8.3 and 7.8 s |
+| c6868d6f | 7.3, 8.1 and 7.8 s |
+
+The ranges overlap. The runner submits integers, so this excludes the [cost of measuring the error](measured-error.md).
