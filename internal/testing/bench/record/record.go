@@ -90,6 +90,8 @@ type Validator struct {
 	Rounds map[int][]protocol.RoundStatistics `json:"rounds"`
 	Usage  map[int]*Usage                     `json:"usage"`
 	Faults []Fault                            `json:"faults"`
+	// Outages are the periods in which an external validator without a fault did not answer.
+	Outages []Fault `json:"outages,omitempty"`
 	// IsUnfinished reports that the validator had not served the last round when its machine ended the run.
 	IsUnfinished bool `json:"unfinished,omitempty"`
 	// Actions counts what each Byzantine behavior did.

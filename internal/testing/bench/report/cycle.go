@@ -39,6 +39,21 @@ func (run *mergedRun) addCycle(round *Round, times *roundTimes) {
 	}
 }
 
+// addTail sets tail_s. Workstations download the next model only in the last round, but members' gateways in each.
+func (run *mergedRun) addTail(round *Round, times *roundTimes) {
+	closedAt, downloadSeconds := times.healthy.getLatest(record.ServedAt), round.ModelDownloadSeconds
+	for _, member := range run.members {
+		servedAt := getLastObservation(member, round.Round).ServedAt
+		if servedAt.IsZero() && round.Study == "" {
+			servedAt = boundServedTime(member, round.Round)
+		}
+		if !member.HasFaultBetween(times.openedAt, servedAt) {
+			downloadSeconds = max(downloadSeconds, getSecondsBetween(closedAt, servedAt))
+		}
+	}
+	round.TailSeconds = round.CloseSeconds + downloadSeconds
+}
+
 // checkModels requires the next model at each healthy hospital, unless a verdict or a later fault explains its lack.
 func (check *checker) checkModels(round Round) {
 	for _, hospital := range round.HospitalsWithoutModel {

@@ -56,6 +56,23 @@ func TestModelDownloadRunsFromTheCloseToTheSlowestHealthyHospital(t *testing.T) 
 	}
 }
 
+func TestTailEndsAtTheLastHealthyHospital(t *testing.T) {
+	run, _ := buildCycle(t, [3]float64{})
+	run.members = []*record.Validator{
+		newValidator(3, nil, [8]float64{1, 2, 11, 12, 14, 22, 24, 33}),
+		newValidator(4, []record.Fault{{StartedAt: getInstant(30)}}, [8]float64{1, 2, 11, 12, 14, 22, 24, 90}),
+	}
+	times, err := run.computeRoundTimes(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for downloadSeconds, expected := range map[float64]float64{0: 4 + 7, 9: 4 + 9} {
+		round := Round{Round: 2, CloseSeconds: 4, ModelDownloadSeconds: downloadSeconds}
+		run.addTail(&round, times)
+		requireSeconds(t, "tail_s", round.TailSeconds, expected)
+	}
+}
+
 func TestHealthyHospitalWithoutTheModelFailsTheRun(t *testing.T) {
 	for name, test := range map[string]struct {
 		faults       []record.Fault

@@ -36,10 +36,15 @@
 //     roster's time plus the arrival delay, so the runner's own queues count.
 //   - close_s: The upload deadline, or the last receipt if nobody is missing, until the last healthy validator serves
 //     the certified result, aggregate and model.
-//   - round_s: The sum of the three.
+//   - round_s: The sum of the three. A receipt after the deadline lengthens both ingest_s and close_s.
+//   - net_round_s: round_s with the time that ingest_s and close_s share counted once.
+//   - tail_s: From the start of close_s until each healthy hospital's gateway holds the next model and, in the last
+//     round, model_download_s has ended.
 //   - median_round_s: The same with the median hospital's latest receipt, and the median validator's close.
 //   - steal_s: For each of machines, the time in which its cores waited for the hypervisor.
 //   - unfinished_validators: Healthy ones that never served the result. The times leave them out, and the run fails.
+//   - unresponsive_s: The longest time in which each external validator without a fault in the scenario did not
+//     answer. It counts as healthy, unless that lasts to the end.
 //   - model_download_s: In the last round, if it is published: from the end of close_s until one credited workstation
 //     of each healthy hospital has verified the next model. Each starts once its machine's healthy validators serve
 //     the result; its gateway may have started earlier. It is 0 in other rounds.

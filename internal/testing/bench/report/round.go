@@ -47,11 +47,15 @@ type Round struct {
 	FaultyStandbys   []int  `json:"faulty_standbys,omitempty"`
 	// UnfinishedValidators have no fault and never served the result. The times leave them out, and the run fails.
 	UnfinishedValidators []int `json:"unfinished_validators,omitempty"`
+	// UnresponsiveSeconds has the longest outage of each external validator that counts as healthy.
+	UnresponsiveSeconds map[int]float64 `json:"unresponsive_s,omitempty"`
 
 	CheckInSeconds     float64         `json:"check_in_s"`
 	IngestSeconds      float64         `json:"ingest_s"`
 	CloseSeconds       float64         `json:"close_s"`
 	RoundSeconds       float64         `json:"round_s"`
+	NetRoundSeconds    float64         `json:"net_round_s"`
+	TailSeconds        float64         `json:"tail_s"`
 	MedianRoundSeconds float64         `json:"median_round_s"`
 	ReceiptP50Seconds  float64         `json:"receipt_p50_s"`
 	ReceiptP99Seconds  float64         `json:"receipt_p99_s"`
@@ -156,6 +160,8 @@ func (run *mergedRun) buildRound(number int) (Round, error) {
 	if number == run.scenario.RoundCount && round.Outcome == auditlog.OutcomePublished && round.Study == "" {
 		run.addCycle(&round, times)
 	}
+	run.addTail(&round, times)
+	run.addOutages(&round, times)
 	round.Phases = run.buildPhases(&round, record.GetUnixSeconds(times.openedAt))
 	return round, nil
 }
@@ -166,6 +172,9 @@ func (round *Round) setDurations(times *roundTimes, lastReadyAt float64, lastRec
 	round.IngestSeconds = lastVerifiedAt - lastReadyAt
 	round.CloseSeconds = times.computeCloseSeconds(round.DropoutCount, lastVerifiedAt, 100)
 	round.RoundSeconds = round.CheckInSeconds + round.IngestSeconds + round.CloseSeconds
+	closeStartedAt := record.GetUnixSeconds(times.healthy.getLatest(record.ServedAt)) - round.CloseSeconds
+	overlapSeconds := min(lastVerifiedAt, closeStartedAt+round.CloseSeconds) - max(lastReadyAt, closeStartedAt)
+	round.NetRoundSeconds = round.RoundSeconds - max(0, overlapSeconds)
 	round.MedianRoundSeconds = round.CheckInSeconds + max(0, getPercentile(lastReceipts, 50)-lastReadyAt) +
 		times.computeCloseSeconds(round.DropoutCount, lastVerifiedAt, 50)
 }
@@ -212,8 +221,12 @@ func (report *Report) PrintSummary(output io.Writer) {
 			round.DropoutCount, round.BatchCount, round.RecoveryMessageCount, round.ViewChangeCount,
 			round.FaultyValidators)
 		maxStealSeconds := slices.Max(round.StealSeconds)
-		printLine("  median_round_s=%.2f max_steal_s=%.2f (machine %d)",
-			round.MedianRoundSeconds, maxStealSeconds, slices.Index(round.StealSeconds, maxStealSeconds))
+		printLine("  net_round_s=%.2f tail_s=%.2f median_round_s=%.2f max_steal_s=%.2f (machine %d)",
+			round.NetRoundSeconds, round.TailSeconds, round.MedianRoundSeconds, maxStealSeconds,
+			slices.Index(round.StealSeconds, maxStealSeconds))
+		if len(round.UnresponsiveSeconds) > 0 {
+			printLine("  unresponsive_s=%v", round.UnresponsiveSeconds)
+		}
 		if round.CycleSeconds > 0 {
 			printLine("  model_download_s=%.2f cycle_s=%.2f", round.ModelDownloadSeconds, round.CycleSeconds)
 		}

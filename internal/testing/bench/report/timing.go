@@ -66,8 +66,7 @@ func (run *mergedRun) computeRoundTimes(round int) (*roundTimes, error) {
 				recovered = append(recovered, last)
 			}
 		case last.ServedAt.IsZero() && !validator.HasFaultBetween(times.endedAt, time.Now()):
-			// The validator may have caught up from the snapshot of a later round.
-			last.ServedAt = findNextOpening(validator, round)
+			last.ServedAt = boundServedTime(validator, round)
 			if last.ServedAt.IsZero() {
 				times.unfinishedValidators = append(times.unfinishedValidators, validator.Index)
 			}
@@ -105,15 +104,19 @@ func getLastObservation(validator *record.Validator, round int) (last protocol.R
 	return last
 }
 
-// findNextOpening returns the earliest opening of a later round on validator.
-func findNextOpening(validator *record.Validator, round int) time.Time {
+// boundServedTime returns when validator, which recorded no such time for round, served a later round. If it skipped
+// the result through a snapshot, that is its next opening.
+func boundServedTime(validator *record.Validator, round int) time.Time {
 	var later observations
 	for number, statistics := range validator.Rounds {
 		if number > round {
 			later = append(later, statistics...)
 		}
 	}
-	return later.getEarliest(record.OpenedAt)
+	if getLastObservation(validator, round).EndedAt.IsZero() {
+		return later.getEarliest(record.OpenedAt)
+	}
+	return later.getEarliest(record.ServedAt)
 }
 
 // computeCheckInSeconds subtracts only the time in which every validator that followed the phase live was idle.

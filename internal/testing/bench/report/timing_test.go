@@ -74,6 +74,33 @@ func TestRoundTimes(t *testing.T) {
 	}
 }
 
+func TestNetRoundCountsTheTimeAfterTheDeadlineOnce(t *testing.T) {
+	validator := newValidator(0, nil, [8]float64{1, 2, 11, 12, 50, 22, 54, 55})
+	times, err := (&mergedRun{validators: []*record.Validator{validator}}).computeRoundTimes(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for receiptSeconds, expected := range map[float64]float64{20: 2 + 5 + 33, 50: 2 + 40, 60: 2 + 45} {
+		round := Round{CheckInSeconds: 2, DropoutCount: 1}
+		round.setDurations(times, record.GetUnixSeconds(getInstant(15)),
+			[]float64{record.GetUnixSeconds(getInstant(receiptSeconds))})
+		requireSeconds(t, "net_round_s", round.NetRoundSeconds, expected)
+	}
+}
+
+func TestCloseIncludesAValidatorThatServesOnlyALaterRound(t *testing.T) {
+	slow := newValidator(1, nil, [8]float64{1, 2, 11, 12, 14, 22, 24})
+	slow.Rounds[3] = []protocol.RoundStatistics{{OpenedAt: getInstant(24), ServedAt: getInstant(60)}}
+	run := &mergedRun{validators: []*record.Validator{
+		newValidator(0, nil, [8]float64{1, 2, 11, 12, 14, 22, 24, 25}), slow,
+	}}
+	times, err := run.computeRoundTimes(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireSeconds(t, "close_s", times.computeCloseSeconds(1, 0, 100), 38)
+}
+
 func TestCloseIncludesACrashOfAllValidatorsAfterTheResult(t *testing.T) {
 	crash := []record.Fault{{StartedAt: getInstant(24.1), EndedAt: getInstant(27)}}
 	validator := newValidator(0, crash, [8]float64{1, 2, 11, 12, 14, 22, 24})

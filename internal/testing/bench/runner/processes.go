@@ -93,6 +93,20 @@ func (source *plan) isRestartExpected(index int) (isExpected bool) {
 	return isExpected
 }
 
+// separateOutages keeps each external process healthy that has no fault in the scenario and answered again, so that
+// its delays count toward the figures and its workstations must be credited.
+func (source *plan) separateOutages(part *record.Part) {
+	for _, process := range part.Validators {
+		isListed := slices.ContainsFunc(source.scenario.ValidatorFaults, func(fault scenario.ValidatorFault) bool {
+			return fault.Validators.IsLeader ||
+				slices.Contains(slices.Concat(fault.Validators.Indexes, fault.ListStandbyIndexes()), process.Index)
+		})
+		if !isListed && process.MustExport() {
+			process.Outages, process.Faults = process.Faults, nil
+		}
+	}
+}
+
 // separateLightGateways moves records from part.Validators to part.Standbys and part.Members.
 func (source *plan) separateLightGateways(part *record.Part) {
 	processes := part.Validators

@@ -209,6 +209,7 @@ func (site *site) isStandbyWithoutSource(index int) bool {
 
 func (site *site) addFaults(part *record.Part) error {
 	if site.isExternal {
+		site.plan.separateOutages(part)
 		return nil
 	}
 	var problems []error
