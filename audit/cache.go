@@ -15,7 +15,7 @@ import (
 )
 
 // cacheVersion must increase when the rules or the stored types change within one protocol version.
-const cacheVersion = 4
+const cacheVersion = 5
 
 // earlierCacheVersions lists those of the releases, latest first. Their values lack part of what the current rules
 // track, so they are used only in place of archived segments (see markInherited).

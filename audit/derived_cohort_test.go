@@ -1,13 +1,14 @@
 package audit
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -109,18 +110,78 @@ func TestCollusionLimitFollowsTheRemovalOfAValidator(t *testing.T) {
 
 func TestForgedCohortIsRejectedBesideALaterDecision(t *testing.T) {
 	const other = "workstation-0,workstation-1,workstation-2"
-	log := newStudyLog(newLungPlan()).voteForCohort(other).stateCohort(other).voteForCohort("")
-	log.vote(governance.Change{Kind: governance.SuspendHospital, Name: "hospital-2"})
-	log.appendEntry(auditlog.Hospital{
-		Header: log.newHeader(auditlog.TypeHospital), Hospital: "hospital-2", IsSuspended: true,
-	})
-	directory := log.stateCohort("workstation-0").abortRound().writeDirectory(t)
-	knownissue.ExpectFailure(t, "the auditor takes the stated cohort", func() error {
-		_, err := Verify(t.Context(), log.genesis, directory)
-		if err == nil {
-			return errors.New("a cohort of one workstation is valid, expected tampered")
+	const withoutHospital2 = "workstation-0,workstation-1,workstation-4,workstation-5"
+	cohorts := []string{lungCohort, withoutHospital2, "workstation-0", lungCohort + ",workstation-3"}
+	suspension := governance.Change{Kind: governance.SuspendHospital, Name: "hospital-2"}
+	resumption := governance.Change{Kind: governance.ResumeHospital, Name: "hospital-2"}
+	derivation := governance.Change{Kind: governance.SetSettings, Study: 1, Settings: map[string]string{"cohort": ""}}
+	setSuspended := func(log *studyLog, isSuspended bool) {
+		log.appendEntry(auditlog.Hospital{
+			Header: log.newHeader(auditlog.TypeHospital), Hospital: "hospital-2", IsSuspended: isSuspended,
+		})
+	}
+	for name, test := range map[string]struct {
+		decide func(log *studyLog)
+		// valid holds the cohort of an honest ledger of protocol 6, and then those of protocol 5 if they differ.
+		valid [][]string
+	}{
+		"suspension": {func(log *studyLog) {
+			log.voteForCohort("").vote(suspension)
+			setSuspended(log, true)
+		}, [][]string{{lungCohort}}},
+		"resumption": {func(log *studyLog) {
+			log.vote(suspension)
+			setSuspended(log, true)
+			log.abortRound().voteForCohort("").vote(resumption)
+			setSuspended(log, false)
+		}, [][]string{{withoutHospital2}}},
+		"suspension and resumption": {func(log *studyLog) {
+			log.abortRound().vote(suspension).vote(derivation).vote(resumption)
+		}, [][]string{{withoutHospital2}}},
+		"terms": {func(log *studyLog) {
+			log.voteForCohort("").terms.Participants = []string{"hospital-0", "hospital-1", "hospital-3"}
+			log.vote(governance.Change{Kind: governance.SetTerms, Study: 1, Plan: new(log.terms.Plan)})
+		}, [][]string{{lungCohort}}},
+		"unrelated key": {func(log *studyLog) {
+			log.voteForCohort("").vote(governance.Change{Kind: governance.AddAuditor, Key: identity.PublicKey{1}})
+		}, [][]string{{lungCohort}}},
+		"removal": {func(log *studyLog) {
+			log.voteForCohort("").vote(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-2"})
+			for _, index := range []int{2, 6} {
+				log.changeWorkstation(getWorkstationName(index), "hospital-2", getWorkstationName(index), true)
+			}
+		}, [][]string{{withoutHospital2}, {lungCohort, withoutHospital2}}},
+	} {
+		for protocol, valid := range map[int][]string{6: test.valid[0], 5: test.valid[len(test.valid)-1]} {
+			for _, cohort := range cohorts {
+				t.Run(fmt.Sprint(name, "/", protocol, "/", cohort), func(t *testing.T) {
+					log := newStudyLogOfProtocol(protocol).voteForCohort(other).stateCohort(other).abortRound()
+					test.decide(log)
+					verdict := "the approved ones"
+					if slices.Contains(valid, cohort) {
+						verdict = "valid"
+					}
+					requireStudyVerdicts(t, map[string]*studyLog{verdict: log.stateCohort(cohort).abortRound()})
+				})
+			}
 		}
-		requireError(t, err, ErrTampered, "")
-		return nil
-	})
+	}
+}
+
+func TestReleaseChecksACohortOfProtocol5WithTooManySubsets(t *testing.T) {
+	newLog := func(cohort string) *studyLog {
+		log := newStudyLogOfProtocol(5).voteForCohort("")
+		log.vote(governance.Change{Kind: governance.RemoveHospital, Name: "hospital-2"})
+		for index := range maxEnumeratedNameCount + 1 {
+			name := fmt.Sprint("revoked-", index)
+			log.changeWorkstation(name, "hospital-2", name, true)
+		}
+		return log.stateCohort(cohort).join(0, 1, 2)
+	}
+	logs := map[string]*policyLog{
+		"valid":                  newLog(lungCohort).release(0, 1, 2, 4, 5, 6).policyLog,
+		"the 6 that were active": newLog("workstation-0,workstation-1,workstation-2").release(0, 1, 2).policyLog,
+	}
+	requireVerdicts(t, logs)
+	requireCachedVerdicts(t, logs)
 }

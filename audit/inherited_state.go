@@ -33,7 +33,7 @@ func (state *ledgerState) markInherited(foundingProtocol int) {
 			study.Approved.Policy = study.Settings.GetPolicy()
 		}
 		if study.hasEmptyCohort() {
-			state.PendingCohorts[id] = false
+			state.PendingCohorts[id] = []cohortDerivation{{IsInherited: true}}
 		}
 	}
 	if state.Stage != stageEnded {

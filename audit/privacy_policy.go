@@ -151,7 +151,7 @@ func (state *ledgerState) checkCohort() error {
 		return fmt.Errorf("round %d has other weights than the cohort's first release", state.Domain.Round)
 	}
 	study.FrozenWeights[credits.Policy.Cohort] = credits.Weights
-	return nil
+	return study.UnverifiedCohort.checkNames(credits.Weights)
 }
 
 // checkCoverage requires that the credited workstations outside the colluding hospitals have added the noise for which

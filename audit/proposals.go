@@ -131,6 +131,7 @@ func (state *ledgerState) changeSettings(study *studyState, values map[string]st
 	err := study.Settings.Update(values)
 	if _, isSet := (&governance.Change{Settings: values}).GetPolicy(); isSet {
 		study.Approved.Policy = study.Settings.GetPolicy()
+		study.UnverifiedCohort = cohortBounds{}
 	}
 	if err != nil || study.Settings.GetPolicy() == previous || study.Approved.Study != 0 {
 		return err

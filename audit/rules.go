@@ -64,9 +64,10 @@ type ledgerState struct {
 	// before FirstKnownProposal.
 	IsInherited        bool
 	FirstKnownProposal uint64
-	// PendingCohorts holds the studies whose cohort the ledger has derived at the end of this round. The value is false
-	// if a later decision may have changed the records from which it did.
-	PendingCohorts map[membership.StudyID]bool
+	// RoundChanges holds the guilty verdicts and the applied proposals of this round, in order.
+	RoundChanges []recordChange
+	// PendingCohorts holds, by study, the decisions of this round at which the ledger has derived a cohort.
+	PendingCohorts map[membership.StudyID][]cohortDerivation
 	// Replacement is zero unless the latest entry has replaced a model.
 	Replacement modelReplacement
 	// HospitalSampleCounts splits SampleCount by hospital.
@@ -95,7 +96,7 @@ func newLedgerState(genesis *Genesis) *ledgerState {
 		0: newStudyState(state.founding.Settings, state.founding.Configuration, genesis.parsed.Model),
 	}
 	state.Studies[0].Approved.Manifest = wire.HashBytes(wire.Encode(&state.founding.Manifest))
-	state.PendingCohorts = map[membership.StudyID]bool{}
+	state.PendingCohorts = map[membership.StudyID][]cohortDerivation{}
 	for _, hospital := range genesis.parsed.Membership.Hospitals {
 		state.Hospitals[hospital.Name] = auditlog.Hospital{
 			SampleQuota: hospital.SampleQuota, IsSuspended: hospital.IsSuspended, IsMember: hospital.IsMember,
@@ -117,12 +118,14 @@ func (state *ledgerState) applyEntry(entry entry) error {
 	if entry.body == nil && state.Stage != stageStart {
 		return nil
 	}
-	// These two may lie anywhere in a round, also within an investigation.
+	// The first two may lie anywhere in a round, also within an investigation.
 	switch body := entry.body.(type) {
 	case *auditlog.Proposal:
 		return state.openProposal(body)
 	case *auditlog.Consent:
 		return state.recordConsent(body)
+	case *auditlog.Verdict:
+		state.recordGuiltyVerdict(body)
 	}
 	if auditlog.IsOfEarlierRound(entry.Type) {
 		return state.applyFinding(entry)
@@ -191,6 +194,7 @@ func (state *ledgerState) openRound(opening *auditlog.RoundOpen) error {
 		return err
 	}
 	state.resolveUnchangedCohorts()
+	state.RoundChanges = nil
 	state.Domain.Round = opening.Round
 	state.Stage = stageCheckIn
 	state.RoundHospitals = maps.Clone(state.Hospitals)

@@ -28,6 +28,8 @@ type studyState struct {
 	Accountant accountant
 	// FrozenWeights holds, by the digest of each cohort that has had a release, the weight of each workstation.
 	FrozenWeights map[wire.Digest]map[string]uint32
+	// UnverifiedCohort is zero unless only a release can show that the stated cohort is the derived one.
+	UnverifiedCohort cohortBounds
 	// LastRound is the latest that has ended. ReleaseCount counts those that were published or failed.
 	LastRound, ReleaseCount           uint64
 	IsPaused, IsPausedByLead, IsEnded bool

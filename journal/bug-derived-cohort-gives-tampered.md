@@ -20,8 +20,7 @@ The ledger replaced an empty cohort by the active workstations at every revision
 | Compute it at the decision | Impossible. The round's enrollments are logged after the decisions |
 | **Compute it at the study's entry, or at the next opening if the terms are unchanged** | Chosen. It also checks a new study's cohort, which was taken on trust |
 
-If a later decision of the same round suspends, resumes or removes a participant, sets the study's terms or installs a key, the log does not show the records at the time of the derivation.
-The auditor then takes the stated digest, for that round only. Each hospital must still sign those terms.
+[A later decision of the same round](bug-forged-cohort-beside-a-later-decision.md) needs more.
 
 ## Tests
 

@@ -76,6 +76,10 @@ func (change *Change) applyTo(current *membership.Membership) (*membership.Membe
 	return members, nil
 }
 
+func (change *Change) canRevokeWorkstations() bool {
+	return change.Kind == RemoveHospital || change.Key != identity.PublicKey{}
+}
+
 // EditRecords applies change to members in place. The caller validates the result.
 func (change *Change) EditRecords(members *membership.Membership) error {
 	if change.hasRequest() || change.Kind == AddAuditor {

@@ -40,6 +40,8 @@ type Boundary struct {
 	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
 	// AllowsSeveralReplacements is the rule of protocols 1 to 3, which keep only the last model of a round.
 	AllowsSeveralReplacements bool
+	// AllowsRevocationAfterCohort is the rule before protocol 6, whose log can hide which cohort a decision has derived.
+	AllowsRevocationAfterCohort bool
 	// DefersDepartures keeps open a proposal for a halt or by which a validator's key would leave, with all later ones.
 	DefersDepartures bool
 	// IsUpgrade keeps every approved proposal open, because it may have expired since UnixMillis, but rejects a halt.
@@ -58,7 +60,7 @@ func (executor *Executor) FinishRound(unixMillis int64, isIdle bool) *Transition
 		Round: executor.round, State: executor.state, Current: executor.current, Next: executor.next,
 		UnixMillis: unixMillis, IsIdle: isIdle, ApplyChange: executor.applyApprovedChange,
 		AllowsSeveralReplacements: executor.isProtocol3, DefersDepartures: executor.defersDepartures,
-		IsUpgrade: executor.isUpgrade,
+		IsUpgrade: executor.isUpgrade, AllowsRevocationAfterCohort: executor.isBeforeProtocol6,
 	}
 	transition := boundary.ComputeTransition()
 	executor.applyLeadChanges(transition)
@@ -84,7 +86,8 @@ func (executor *Executor) applyApprovedChange(
 // Proposals apply in order of ID, each checked against the result of the earlier ones. One that changes the
 // validators is the last: the others stay open, and need a quorum of the new hospitals. A second one that replaces the
 // model stays open with all later ones, so that each applied model is the global one of a round. So does any other
-// change after a halt, so that no halted round starts an epoch.
+// change after a halt, so that no halted round starts an epoch, and one that can revoke a workstation after a derived
+// cohort, so that the auditor can compute that cohort from the round's final records.
 func (boundary *Boundary) ComputeTransition() *Transition {
 	transition := &Transition{
 		State: State{
@@ -100,7 +103,7 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 		transition.State.IdleRoundCount = boundary.State.IdleRoundCount + 1
 	}
 	var undecided []Proposal
-	isDeferring := false
+	var isDeferring, hasDerivedCohort bool
 	for _, proposal := range boundary.State.Open {
 		switch {
 		case proposal.Outcome != "":
@@ -115,9 +118,11 @@ func (boundary *Boundary) ComputeTransition() *Transition {
 			continue
 		case proposal.IsApproved(boundary.Current) && !transition.StartsEpoch && !isDeferring:
 			isDeferring = transition.Replacements[proposal.Change.Study] != nil && proposal.Change.ReplacesModel() &&
-				!boundary.AllowsSeveralReplacements || transition.IsHalted && proposal.Change.Kind != HaltLedger
+				!boundary.AllowsSeveralReplacements || transition.IsHalted && proposal.Change.Kind != HaltLedger ||
+				hasDerivedCohort && proposal.Change.canRevokeWorkstations() && !boundary.AllowsRevocationAfterCohort
 			if !isDeferring {
 				boundary.applyProposal(transition, &proposal)
+				hasDerivedCohort = hasDerivedCohort || proposal.hasDerivedCohort()
 				isDeferring = transition.HasDeferredDeparture
 			}
 			if isDeferring {

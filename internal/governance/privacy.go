@@ -29,6 +29,13 @@ func (change *Change) GetPolicy() (policy membership.Policy, isSet bool) {
 	return policy, true
 }
 
+// hasDerivedCohort reports whether proposal is applied, and has left the names of a study's cohort to the ledger.
+func (proposal *Proposal) hasDerivedCohort() bool {
+	policy, _ := proposal.Change.GetPolicy()
+	return proposal.Outcome == auditlog.OutcomeApplied && proposal.Change.IsForOtherStudy() &&
+		policy == membership.NewPolicy(membership.PrivacyCohort, "")
+}
+
 func (action *Action) validateAcceptance() error {
 	if action.Accept == nil {
 		return nil

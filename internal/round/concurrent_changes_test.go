@@ -167,6 +167,18 @@ func TestOnlyAChangeOfThePolicyDerivesACohort(t *testing.T) {
 	requireEqual(t, "the cohort", ledger.getStudy(1).Membership.Settings.Cohort, "a,b,c")
 }
 
+func TestRevokingProposalWaitsForTheRoundAfterADerivedCohort(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.approveChange(0, newStudyChange("lung", []int{0, 1, 2, 3}, values{"privacy": "cohort", "norm_limit": "8"}))
+	ledger.approveChange(0, governance.Change{Kind: governance.RemoveHospital, Name: "h3"})
+	hasHospital := func() bool { return membership.FindHospital(ledger.Membership.Hospitals, "h3") >= 0 }
+	ledger.endForChange()
+	requireEqual(t, "the cohort's size", len(ledger.getStudy(1).Membership.ListCohort()), 4)
+	requireEqual(t, "hasHospital after the derivation", hasHospital(), true)
+	ledger.endForChange()
+	requireEqual(t, "hasHospital one round later", hasHospital(), false)
+}
+
 func TestRemovalOfAValidatorLowersEachCollusionLimitAboveF(t *testing.T) {
 	ledger := newStudyLedger(t, 7, 0, 1)
 	hospitals := []int{0, 1, 2, 3}
