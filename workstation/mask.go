@@ -62,7 +62,11 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 				round.participation.GetCheckIn().CheckIn.SampleCount, rand.Reader)
 			return err
 		}
-		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, rand.Reader)
+		random, err := round.getRoundingSource(trained)
+		if err != nil {
+			return err
+		}
+		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, random)
 		return cmp.Or(err, round.checkClipping(clipping))
 	})
 	if err != nil {
@@ -109,6 +113,9 @@ func (round *Round) MaskEncoded(fill func(encoded []int32)) (*Update, error) {
 	return round.maskBuffer(func(encoded []int32, _ model.Weight) error {
 		if round.opening.Settings.IsDifferential() {
 			return errors.New("privacy=differential needs Mask, because MaskEncoded adds no noise")
+		}
+		if round.binding.Load() != nil {
+			return errors.New("a stored check-in needs Mask with its trained file")
 		}
 		clear(encoded)
 		fill(encoded)

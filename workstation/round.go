@@ -33,6 +33,8 @@ type Round struct {
 	roster atomic.Pointer[Roster]
 	// wasCredited reports the credit of an earlier process.
 	wasCredited atomic.Bool
+	// binding is nil unless the check-in is stored.
+	binding atomic.Pointer[checkInBinding]
 }
 
 // Roster describes the workstations that checked in for a round.

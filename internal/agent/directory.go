@@ -28,6 +28,7 @@ const configVersion = 1
 //	tasks.json         the failing background tasks; usually absent
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	held-update        encrypted: an update whose round may be repeated
+//	held-update-check-in  encrypted: the secrets with which a repetition masks that update
 //	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
 //	trainer/           mode 0700: what the trainer keeps between rounds

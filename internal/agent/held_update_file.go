@@ -85,7 +85,8 @@ func (agent *agent) removeHeldUpdate() {
 func (directory Directory) removeHeldUpdate() error {
 	path := directory.getHeldUpdatePath()
 	durable.RemovePartialFiles(string(directory), filepath.Base(path)+"*")
-	return errors.Join(removeIfPresent(path), removeIfPresent(path+".next"))
+	return errors.Join(removeIfPresent(path), removeIfPresent(path+".next"),
+		removeIfPresent(directory.getHeldCheckInPath()))
 }
 
 func removeIfPresent(path string) error {

@@ -127,6 +127,9 @@ func (agent *agent) dropOutdatedUpdate(ctx context.Context, source *workstation.
 	if agent.stored != nil && agent.stored.Round < source.GetTaskNumber() {
 		agent.resolveStoredUpdate(ctx)
 	}
+	if agent.stored != nil && agent.stored.WasRepeated { // An earlier process has masked it for this repetition.
+		agent.held, agent.stored = agent.stored, nil
+	}
 	if agent.held != nil && !agent.canSubmitHeldUpdate(source) {
 		agent.dropUnappliedUpdate("the model or the trainer has changed")
 	}
@@ -141,6 +144,7 @@ func (agent *agent) dropUnappliedUpdate(reason string) {
 // updateHeldUpdate follows the result of the round. A repeated round does not count toward Options.LastRound.
 func (work *participation) updateHeldUpdate(result *workstation.Result) {
 	work.reportInexactTensors(result)
+	work.removeHeldCheckIn()
 	switch {
 	case work.held == nil && result.IsRepeated:
 		// A repeated round ends at the close of the uploads, so its result can arrive before the receipt.

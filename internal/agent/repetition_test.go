@@ -3,7 +3,6 @@ package agent
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -19,7 +18,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model/safetensors"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
@@ -236,35 +234,66 @@ func TestUpdateOfARepeatedRoundIsHeldUntilItsCreditIsDenied(t *testing.T) {
 	})
 }
 
-// The last workstation is offline, so each check-in lasts until its timeout.
+// startRepetition has round 1 repeated. The last workstation is offline, so each check-in lasts until its timeout.
+func startRepetition(t *testing.T) (cluster *testCluster, stops []func()) {
+	cluster = newTestCluster(t, 2, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+		settings.NormLimit = 0
+	})
+	for index := range 2*hospitalCount - 1 {
+		stops = append(stops, cluster.startAgent(index))
+	}
+	var senders sync.WaitGroup
+	for index := range stops {
+		client := cluster.newSocketClient(index)
+		client.requireTask(t, 1)
+		senders.Go(func() { client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized) })
+	}
+	senders.Wait()
+	cluster.waitForLog(0, "the round is repeated")
+	return cluster, stops
+}
+
 func TestRestartDuringARepetitionKeepsTheFinalizedStep(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		const runningCount = 2*hospitalCount - 1
-		cluster := newTestCluster(t, 2, shortTimeout, shortTimeout, func(settings *membership.Settings) {
-			settings.NormLimit = 0
+	for name, downtime := range map[string]time.Duration{"before the roster": 0, "after the roster": shortTimeout} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster, stops := startRepetition(t)
+				time.Sleep(shortTimeout / 2)
+				stops[0]()
+				time.Sleep(downtime)
+				cluster.startAgent(0)
+				result := cluster.waitForRecord(1, 2, workstation.OutcomeFinalized, "").Result
+				if result.ContributionCount != len(stops) {
+					t.Fatalf("the repetition has %d updates, expected %d", result.ContributionCount, len(stops))
+				}
+				cluster.newSocketClient(0).requireTask(t, 3)
+				if paths, _ := filepath.Glob(cluster.getDirectory(0).getHeldUpdatePath() + "*"); paths != nil {
+					t.Errorf("the files %v outlast the repetition, expected none", paths)
+				}
+			})
 		})
-		var stops []func()
-		for index := range runningCount {
-			stops = append(stops, cluster.startAgent(index))
-		}
-		var senders sync.WaitGroup
-		for index := range runningCount {
-			client := cluster.newSocketClient(index)
-			client.requireTask(t, 1)
-			senders.Go(func() { client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized) })
-		}
-		senders.Wait()
-		cluster.waitForLog(0, "the round is repeated")
+	}
+}
+
+// The stored update then names the repetition itself.
+func TestRestartAfterTheMaskingOfARepetitionKeepsTheFinalizedStep(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, stops := startRepetition(t)
 		time.Sleep(shortTimeout / 2)
 		stops[0]()
+		stopped := newStoringAgent(t)
+		stopped.Directory = cluster.getDirectory(0)
+		configuration, err := stopped.Directory.LoadConfig()
+		requireNoError(t, err)
+		clientConfig, err := loadClientConfig(stopped.Options, configuration)
+		requireNoError(t, err)
+		stopped.heldKey = clientConfig.Key.DeriveSecret(heldUpdateKeyLabel)
+		stopped.loadHeldUpdate()
+		stopped.stored.Round, stopped.stored.WasRepeated = 2, true
+		stopped.saveHeldUpdate(stopped.stored)
+		time.Sleep(shortTimeout)
 		cluster.startAgent(0)
-		result := cluster.waitForRecord(1, 2, workstation.OutcomeFinalized, "").Result
-		knownissue.ExpectFailure(t, "a restart loses the secrets of the repetition's check-in", func() error {
-			if result.ContributionCount != runningCount {
-				return fmt.Errorf("the repetition has %d updates, expected %d", result.ContributionCount, runningCount)
-			}
-			return nil
-		})
+		cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "")
 	})
 }
 

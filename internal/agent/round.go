@@ -49,6 +49,8 @@ type participation struct {
 	// checkedInCount is the sample count of the check-in, or 0 before one has started.
 	checkedInCount    uint32
 	hasStartedTrainer bool
+	// restoredCount is the sample count of an earlier process's check-in for the held update, or 0.
+	restoredCount uint32
 	// releaseTrainer lets the trainer of another study run.
 	releaseTrainer func()
 	// advanceResult is the file of an advanceRun, or nil.
@@ -205,6 +207,7 @@ func (work *participation) finishRound(ctx context.Context, result *workstation.
 // contribute sets the record's receipt. Its error is an *OutcomeError or errOutcomeUnknown or wraps errRoundEnded,
 // unless the agent is stopping or the disk has failed.
 func (work *participation) contribute() error {
+	work.restoreHeldCheckIn()
 	switch refusal := work.checkTask(work.round.Task); {
 	case refusal != nil:
 		return work.newFailure(workstation.OutcomeRefused, refusal.Error())
@@ -215,7 +218,7 @@ func (work *participation) contribute() error {
 		return context.Cause(work.roundContext)
 	case work.round.IsPaused():
 		return work.newFailure(OutcomeAbsent, "the consortium has paused training")
-	case !work.round.WasCheckInOpen():
+	case !work.round.WasCheckInOpen() && work.restoredCount == 0:
 		return work.newFailure(OutcomeAbsent, "the roster was sealed before the agent saw the round")
 	}
 	var hasReturned bool
@@ -257,7 +260,10 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	defer cancel(nil)
 	checkedIn := make(chan struct{})
 	startCheckIn := func() {
-		work.checkedInCount = min(work.getSampleCount(), work.round.GetMaxSampleCount())
+		work.checkedInCount = cmp.Or(work.restoredCount, min(work.getSampleCount(), work.round.GetMaxSampleCount()))
+		if work.held != nil && work.restoredCount == 0 {
+			work.storeHeldCheckIn()
+		}
 		if err := work.Directory.saveRecord(work.record); err != nil {
 			cancel(err)
 			return

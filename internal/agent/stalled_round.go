@@ -19,7 +19,7 @@ func (agent *agent) resumeRound(ctx context.Context, record *Record) error {
 		round, err = agent.waitForNextRound(ctx, task, record.Round)
 	}
 	if round != nil && round.GetNumber() == record.Round {
-		if round.WasCheckInOpen() {
+		if round.WasCheckInOpen() || agent.held != nil {
 			return agent.runRound(ctx, round, record)
 		}
 		agent.stopAdvanceRun(errRoundEnded)
@@ -32,7 +32,7 @@ func (agent *agent) resumeRound(ctx context.Context, record *Record) error {
 // isEarlierRecordValid reports whether the record of an earlier process outranks this participation's failure. An
 // unknown outcome may be a credit, which only the new check-in's presence on the certified roster rules out.
 func (work *participation) isEarlierRecordValid() bool {
-	if work.earlierRecord == nil || work.uploadDeadline.Load() != nil {
+	if work.earlierRecord == nil || work.uploadDeadline.Load() != nil && work.restoredCount == 0 {
 		return false
 	}
 	return work.earlierRecord.Outcome == workstation.OutcomeUnknown || !work.hasStartedTrainer
