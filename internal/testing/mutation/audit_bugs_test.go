@@ -23,6 +23,6 @@ var auditBugs = []bug{{
 	detectors: []string{"../audit.TestRollbackRestoresAnEarlierModelOfItsStudy"},
 }, {
 	name: "audit: a derived cohort has any names", file: "../audit/derived_cohort.go",
-	original: "if !isComputable {", replacement: "if isComputable || isPending {",
+	original: "|| bounds.canHaveDigest(stated)", replacement: "|| true",
 	detectors: []string{"../audit.TestDerivedCohortIsThatOfTheActiveWorkstations"},
 }}
