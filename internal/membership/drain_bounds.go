@@ -76,6 +76,15 @@ func (bounds DrainBounds) GetDeliveryTime(hospital *Hospital) time.Duration {
 	return boundBatchCount * bounds.GetBatchTime(hospital)
 }
 
+// GetDeliveryLimit returns the time after the deadline by which a gateway's last batch must be able to end, so that
+// GetDeliveryTime still has time for its repetition.
+func (bounds DrainBounds) GetDeliveryLimit(hospital *Hospital) time.Duration {
+	return (boundBatchCount - 1) * bounds.GetBatchTime(hospital)
+}
+
+// GetReceiveTime returns the time in which the slowest validator receives a shard from each hospital.
+func (bounds DrainBounds) GetReceiveTime() time.Duration { return bounds.receiveTime }
+
 // GetRedraftTime returns the evidence time of the drafts that faulty workstations of hospital can force. Each draft
 // takes it twice: until its first countersignature, and in the wait for the others.
 func (bounds DrainBounds) GetRedraftTime(hospital *Hospital) time.Duration {

@@ -111,9 +111,11 @@ func (manager *roleManager) startRoles() {
 		IsReachable: manager.peers.IsReachable, Self: self,
 	}
 	assembler := relay.NewAssembler(relayConfig, state, custodian)
+	forwarder := relay.NewForwarder(relayConfig, state)
+	assembler.OnAbandoned = forwarder.WithdrawBatch
 	manager.roles = &roles{
 		relays:    relay.NewSender(relayConfig),
-		forwarder: relay.NewForwarder(relayConfig, state),
+		forwarder: forwarder,
 		assembler: assembler,
 		self:      self,
 		custodian: custodian,
@@ -195,9 +197,6 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 	roles.custodian.Update()
 	roles.assembler.Update()
 	roles.forwarder.Update()
-	if roles.phase == protocol.PhaseRecovery || roles.phase == protocol.PhaseSubmit && roles.timer.IsDue() {
-		roles.forwarder.RefusePieces()
-	}
 	roles.investigator.Update(manager.isCertified(state.GetOpeningIndex()))
 	if roles.gateway != nil {
 		manager.updateGateway(manager.updateCheckIn())
@@ -231,9 +230,8 @@ func (manager *roleManager) updateGateway(canStart bool) {
 	}
 	roles.timer.UpdateDeadline(canStart)
 	roles.gateway.Update()
-	// The bound of this validator's own batches has no time for those of others.
-	if roles.phase == protocol.PhaseSubmit && roles.timer.IsDue() && roles.gateway.IsBusy() {
-		roles.forwarder.Stop()
+	if _, deadline := roles.timer.GetWindow(); roles.phase == protocol.PhaseSubmit {
+		roles.forwarder.UpdateDeadline(manager.Host.Now().Sub(deadline), roles.gateway.NeedsWholeLink())
 	}
 	if _, deadline := roles.timer.GetWindow(); !roles.timer.IsDue() && deadline.After(manager.Host.Now()) {
 		manager.requestUpdate(deadline.Sub(manager.Host.Now()))

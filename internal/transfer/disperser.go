@@ -51,6 +51,8 @@ type Disperser struct {
 	// recoveredCount validators have acknowledged after maxResendCount copies.
 	recoveredCount int
 	isCanceled     bool
+	// isAwaitingStart is set from PostponeProbes until the start.
+	isAwaitingStart bool
 	// bodyBytes is the size of the largest part's body.
 	bodyBytes int
 }
@@ -69,8 +71,6 @@ type recipient struct {
 	backoff Backoff
 	// resendCount counts the copies of part after the first.
 	resendCount int
-	// hasFragments is set by SendFragment.
-	hasFragments bool
 }
 
 // NewDisperser returns a disperser that has sent nothing. Without Start, it sends only the parts that validators
@@ -112,6 +112,7 @@ func (disperser *Disperser) assignPriorities() []int {
 	dispersal := &disperser.dispersal
 	disperser.probedAt = dispersal.Host.Now()
 	disperser.busyAt = disperser.probedAt
+	disperser.isAwaitingStart = false
 	neededCount := dispersal.Committee.GetQuorum() + countRedundantTransfers(dispersal.Committee.GetThreshold())
 	indexes := disperser.rankRecipients()
 	for rank, index := range indexes {
@@ -148,25 +149,17 @@ func (disperser *Disperser) IsPreferred(index int) bool {
 // GetPart returns the part of the validator with index, until it has acknowledged.
 func (disperser *Disperser) GetPart(index int) wire.Message { return disperser.recipients[index].part }
 
-// IsProbed reports whether the validator with index has been probed since it was last sent something.
+// IsProbed reports whether the validator with index has been probed since the last copy of its part.
 func (disperser *Disperser) IsProbed(index int) bool { return disperser.recipients[index].isProbed }
 
-// SendFragment sends the validator with index some of its part, in answer to a probe.
+// SendFragment sends the validator with index some of its part, with that part's priority.
 func (disperser *Disperser) SendFragment(index int, fragment wire.Message) {
-	target := &disperser.recipients[index]
-	target.isProbed = false
-	target.backoff = Backoff{}
-	target.hasFragments = true
-	disperser.sendFirstCopy(index, fragment.WithTransfer(target.transfer))
+	disperser.recipients[index].backoff = Backoff{}
+	disperser.sendFirstCopy(index, fragment)
 }
 
-// HasSentFragments reports whether SendFragment was called for the validator with index.
-func (disperser *Disperser) HasSentFragments(index int) bool {
-	return disperser.recipients[index].hasFragments
-}
-
-// PostponeProbes delays the next probes by StallTimeout.
-func (disperser *Disperser) PostponeProbes() { disperser.probedAt = disperser.dispersal.Host.Now() }
+// PostponeProbes delays the probes until the start.
+func (disperser *Disperser) PostponeProbes() { disperser.isAwaitingStart = true }
 
 func (disperser *Disperser) sendFirstCopy(index int, message wire.Message) {
 	if target := &disperser.recipients[index]; !target.isHeld && !target.isAcknowledged {
@@ -240,7 +233,7 @@ func (disperser *Disperser) Update() {
 	if pendingCount > len(disperser.recipients)-dispersal.Committee.GetQuorum() {
 		disperser.busyAt = now
 	}
-	if now.Sub(disperser.probedAt) < dispersal.TimeoutFactor.Scale(StallTimeout) {
+	if disperser.isAwaitingStart || now.Sub(disperser.probedAt) < dispersal.TimeoutFactor.Scale(StallTimeout) {
 		return
 	}
 	disperser.probedAt = now
@@ -284,9 +277,6 @@ func (disperser *Disperser) HandleAcknowledgement(index int) {
 	target := &disperser.recipients[index]
 	if target.resendCount >= maxResendCount {
 		disperser.recoveredCount++
-	}
-	if target.hasFragments {
-		target.transfer.Cancel() // Relays may have completed the part while its fragments were queued here.
 	}
 	*target = recipient{transfer: target.transfer, isAcknowledged: true}
 }

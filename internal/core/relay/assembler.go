@@ -13,8 +13,12 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// maxAssemblyCount lets the shards of a batch and of its child arrive at once from one gateway.
-const maxAssemblyCount = 2
+const (
+	// maxAssemblyCount lets the shards of a batch and of its child arrive at once from one hospital.
+	maxAssemblyCount = 2
+	// reportDelay collects the fragments that one report lists.
+	reportDelay = reportTimeout / 4
+)
 
 // Custodian stores the validator's shards.
 type Custodian interface {
@@ -27,6 +31,9 @@ type Custodian interface {
 // so no relay can spend a gateway's slot or make its delivery invalid.
 type Assembler struct {
 	Config
+	// OnAbandoned, if not nil, is called for an incomplete batch that its gateway has replaced.
+	OnAbandoned func(batch wire.Digest)
+
 	plan      *plan
 	state     *round.State
 	custodian Custodian
@@ -44,6 +51,8 @@ type assembly struct {
 	// fragments is by piece. A missing one is nil.
 	fragments     [][]byte
 	receivedBytes int
+	// isReportDue is set while a report is scheduled. wasDownlinkFull is what the last one has stated.
+	isReportDue, wasDownlinkFull bool
 }
 
 func (partial *assembly) getGateway() identity.GatewayIndex {
@@ -73,15 +82,41 @@ func (assembler *Assembler) HandleAnnouncement(from identity.GatewayIndex, deliv
 	if assembler.findAssembly(from, batch) != nil || assembler.custodian.IsHeld(batch) {
 		return nil
 	}
-	earlier := slices.DeleteFunc(slices.Clone(assembler.assemblies), func(partial *assembly) bool {
-		return partial.getGateway() != from
-	})
-	if len(earlier) == maxAssemblyCount {
-		assembler.removeAssembly(earlier[0])
-	}
+	assembler.removeSiblings(&delivery.Manifest.Commitment)
+	assembler.limitAssemblies(from)
 	added := &assembly{batch: batch, delivery: delivery, fragments: make([][]byte, digestCount)}
 	assembler.assemblies = append(assembler.assemblies, added)
 	return nil
+}
+
+// removeSiblings drops the batches that commitment replaces. The ledger accepts only one child of a parent.
+func (assembler *Assembler) removeSiblings(commitment *protocol.BatchCommitment) {
+	assembler.assemblies = slices.DeleteFunc(assembler.assemblies, func(partial *assembly) bool {
+		earlier := &partial.delivery.Manifest.Commitment
+		isAbandoned := earlier.Gateway == commitment.Gateway && earlier.Hospital == commitment.Hospital &&
+			earlier.Parent == commitment.Parent && assembler.state.GetVerdict(partial.batch) != round.VerdictAccepted
+		if isAbandoned && assembler.OnAbandoned != nil {
+			assembler.OnAbandoned(partial.batch)
+		}
+		return isAbandoned
+	})
+}
+
+// limitAssemblies makes room for a shard of gateway. The other gateway of its hospital keeps one while it is reachable.
+func (assembler *Assembler) limitAssemblies(gateway identity.GatewayIndex) {
+	earlier := slices.DeleteFunc(slices.Clone(assembler.assemblies), func(partial *assembly) bool {
+		return partial.getGateway().GetHospital() != gateway.GetHospital()
+	})
+	if len(earlier) < maxAssemblyCount {
+		return
+	}
+	index := slices.IndexFunc(earlier, func(partial *assembly) bool {
+		return !assembler.IsReachable(assembler.Round.GetGatewayKey(partial.getGateway()))
+	})
+	if index < 0 {
+		index = slices.IndexFunc(earlier, func(partial *assembly) bool { return partial.getGateway() == gateway })
+	}
+	assembler.removeAssembly(earlier[max(index, 0)])
 }
 
 func (assembler *Assembler) findAssembly(gateway identity.GatewayIndex, batch wire.Digest) *assembly {
@@ -115,6 +150,7 @@ func (assembler *Assembler) HandleFragment(header *protocol.Fragment, fragment [
 	if partial.receivedBytes == field.ElementSize*planned.shardLength {
 		assembler.joinFragments(partial)
 	}
+	assembler.scheduleReport(partial)
 }
 
 func (assembler *Assembler) joinFragments(complete *assembly) {
@@ -141,17 +177,40 @@ func (assembler *Assembler) HandleProbe(from identity.GatewayIndex, probe *proto
 	if partial == nil || assembler.custodian.IsHeld(probe.Subject) {
 		return false
 	}
+	assembler.sendReport(partial)
+	return true
+}
+
+// scheduleReport tells the gateway of partial what has changed, without a probe, which would cross its slow uplink.
+func (assembler *Assembler) scheduleReport(partial *assembly) {
+	if partial.isReportDue {
+		return
+	}
+	partial.isReportDue = true
+	assembler.Host.After(reportDelay, func() {
+		partial.isReportDue = false
+		// The acknowledgement of a complete shard may take longer, for the verification and the sync.
+		if slices.Contains(assembler.assemblies, partial) || assembler.custodian.IsHeld(partial.batch) {
+			assembler.sendReport(partial)
+		}
+	})
+}
+
+func (assembler *Assembler) isDownlinkFull() bool { return assembler.fullShare > 0.5 }
+
+func (assembler *Assembler) sendReport(partial *assembly) {
+	partial.wasDownlinkFull = assembler.isDownlinkFull()
 	report := protocol.FragmentReport{
-		Batch: probe.Subject, Missing: protocol.NewBitmap(len(partial.fragments)),
-		IsDownlinkFull: assembler.fullShare > 0.5,
+		Batch: partial.batch, Missing: protocol.NewBitmap(len(partial.fragments)),
+		IsDownlinkFull: partial.wasDownlinkFull,
 	}
 	for index, fragment := range partial.fragments {
 		if fragment == nil {
 			report.Missing.Set(index)
 		}
 	}
-	assembler.Host.Send(assembler.Round.GetGatewayKey(from), wire.NewMessage(wire.KindFragmentReport, report))
-	return true
+	gateway := assembler.Round.GetGatewayKey(partial.getGateway())
+	assembler.Host.Send(gateway, wire.NewMessage(wire.KindFragmentReport, report))
 }
 
 // CountReceivedBytes returns the size of the fragments of batch, and false unless its shard is being assembled.
@@ -183,6 +242,11 @@ func (assembler *Assembler) Update() {
 	peer := assembler.Round.GetGatewayKey(assembler.assemblies[0].getGateway())
 	if assembler.Host.GetProgress(peer, wire.KindFragment).IsDownlinkFull {
 		assembler.fullShare += weight
+	}
+	for _, partial := range assembler.assemblies {
+		if partial.wasDownlinkFull != assembler.isDownlinkFull() {
+			assembler.scheduleReport(partial)
+		}
 	}
 }
 

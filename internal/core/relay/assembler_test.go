@@ -39,10 +39,12 @@ func newAssemblerTest() *assemblerTest {
 	return test
 }
 
-// announce has from announce a batch of the member. root tells the batches apart.
+// announce has from announce a batch of the member. Roots that differ by a multiple of 10 have the same parent.
 func (test *assemblerTest) announce(from identity.GatewayIndex, root byte) (wire.Digest, error) {
 	delivery := &protocol.ShardDelivery{Round: 1, FragmentDigests: test.digests}
-	delivery.Manifest.Commitment = protocol.BatchCommitment{Gateway: member, Root: wire.Digest{root}}
+	delivery.Manifest.Commitment = protocol.BatchCommitment{
+		Gateway: member, Root: wire.Digest{root}, Parent: wire.Digest{root % 10},
+	}
 	return delivery.Manifest.ComputeDigest(test.state.Domain), test.assembler.HandleAnnouncement(from, delivery)
 }
 
@@ -51,7 +53,8 @@ func (test *assemblerTest) probe(batch wire.Digest) *protocol.FragmentReport {
 	if !test.assembler.HandleProbe(member, &protocol.DeliveryProbe{Round: 1, Subject: batch}) {
 		return nil
 	}
-	return decodeHeader[protocol.FragmentReport](test.takeMessages(wire.KindFragmentReport)[0])
+	reports := test.takeMessages(wire.KindFragmentReport)
+	return decodeHeader[protocol.FragmentReport](reports[len(reports)-1])
 }
 
 func TestWrongFragmentsNeverReachTheCustodian(t *testing.T) {
@@ -114,5 +117,34 @@ func TestReportStatesALastingFullDownlink(t *testing.T) {
 		if actual := test.probe(batch).IsDownlinkFull; actual != step.isExpected {
 			t.Errorf("after %+v, IsDownlinkFull is %t", step, actual)
 		}
+	}
+}
+
+func TestAnnouncementReplacesItsSiblingAndNotItsParent(t *testing.T) {
+	test := newAssemblerTest()
+	var abandoned []wire.Digest
+	test.assembler.OnAbandoned = func(batch wire.Digest) { abandoned = append(abandoned, batch) }
+	parent, _ := test.announce(member, 1)
+	sibling, _ := test.announce(member, 2)
+	replacement, _ := test.announce(member, 12)
+	if test.probe(parent) == nil || test.probe(sibling) != nil || test.probe(replacement) == nil {
+		t.Error("the assembler does not hold exactly the parent and the replacement")
+	}
+	if len(abandoned) != 1 || abandoned[0] != sibling {
+		t.Errorf("the abandoned batches are %v, expected %v", abandoned, sibling)
+	}
+}
+
+func TestFragmentsAreReportedTogetherWithoutAProbe(t *testing.T) {
+	test := newAssemblerTest()
+	batch, _ := test.announce(member, 1)
+	for index := range 3 {
+		header := &protocol.Fragment{Gateway: member, Batch: batch, Index: index}
+		test.assembler.HandleFragment(header, test.assembler.plan.getFragment(test.shard, index))
+	}
+	test.Clock.RunFor(time.Minute)
+	reports := test.takeMessages(wire.KindFragmentReport)
+	if len(reports) != 1 || decodeHeader[protocol.FragmentReport](reports[0]).Missing[0] != 0b11111000 {
+		t.Errorf("%d reports are sent, expected one that lacks all but three fragments", len(reports))
 	}
 }

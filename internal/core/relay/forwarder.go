@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
@@ -23,17 +24,21 @@ type Forwarder struct {
 	state *round.State
 	// usedBytes counts the pieces of each hospital.
 	usedBytes map[identity.HospitalIndex]int
-	// encodingBytes is the size of the fragments that workers are computing.
-	encodingBytes    int
-	queued           []queuedFragment
-	updatedHeight    uint64
-	isDue, isStopped bool
+	// encodingBytes is the size of the fragments that workers are computing for each hospital.
+	encodingBytes map[identity.HospitalIndex]int
+	queued        []queuedFragment
+	updatedHeight uint64
+	// timeAfterDeadline is negative before the deadline of the uploads.
+	timeAfterDeadline time.Duration
+	// isYielding is set while the relay's own batches need its whole link.
+	isYielding, isStopped bool
 }
 
 type queuedFragment struct {
+	hospital  identity.HospitalIndex
 	batch     wire.Digest
 	recipient int
-	sizeBytes int
+	message   wire.Message
 	transfer  *wire.Transfer
 }
 
@@ -41,6 +46,7 @@ type queuedFragment struct {
 func NewForwarder(config Config, state *round.State) *Forwarder {
 	return &Forwarder{
 		Config: config, plan: newPlan(config.Round), state: state, usedBytes: map[identity.HospitalIndex]int{},
+		encodingBytes: map[identity.HospitalIndex]int{},
 	}
 }
 
@@ -49,16 +55,19 @@ func (forwarder *Forwarder) HandlePiece(from identity.GatewayIndex, piece *proto
 	planned := forwarder.plan
 	hospital := from.GetHospital()
 	switch {
-	case piece.Round != forwarder.Round.Domain.Round || forwarder.isDue || forwarder.isStopped:
+	case piece.Round != forwarder.Round.Domain.Round || forwarder.state.Phase == protocol.PhaseRecovery ||
+		forwarder.isStopped:
 		return nil
 	case !planned.isRelayed[hospital] || !slices.Contains(planned.relays, forwarder.Self.GetHospital().GetValidator()):
 		return fmt.Errorf("the approved link rates do not make this validator a relay of gateway %d", from)
 	case piece.Index < 0 || piece.Index >= planned.pieceCount ||
-		len(rows) != planned.rowCount*planned.getFragmentBytes(piece.Index):
+		len(rows) != planned.getPieceBytes(piece.Index):
 		return fmt.Errorf("piece %d with %d bytes is none of the %d of a batch",
 			piece.Index, len(rows), planned.pieceCount)
 	case forwarder.usedBytes[hospital]+len(rows) > planned.budgetBytes:
 		return nil // An honest gateway does not know what its standby or an earlier process has used.
+	case !forwarder.hasTimeForPiece(hospital):
+		return nil
 	}
 	forwarder.usedBytes[hospital] += len(rows)
 	layout := forwarder.Round.Layout
@@ -67,7 +76,7 @@ func (forwarder *Forwarder) HandlePiece(from identity.GatewayIndex, piece *proto
 	if totalBytes, _ := forwarder.countQueuedBytes(); totalBytes+sizeBytes > maxForwarderBytes {
 		return nil
 	}
-	forwarder.encodingBytes += sizeBytes
+	forwarder.encodingBytes[hospital] += sizeBytes
 	forwarder.Host.Go(func() func() {
 		fragments := layout.Encode(field.AsVector[uint32](rows))
 		// A fragment that waits for a slow validator must not keep the whole piece in memory.
@@ -75,7 +84,7 @@ func (forwarder *Forwarder) HandlePiece(from identity.GatewayIndex, piece *proto
 			fragments[index] = slices.Clone(fragments[index])
 		}
 		return func() {
-			forwarder.encodingBytes -= sizeBytes
+			forwarder.encodingBytes[hospital] -= sizeBytes
 			if !forwarder.isStopped {
 				forwarder.sendFragments(from, piece, fragments)
 			}
@@ -84,16 +93,37 @@ func (forwarder *Forwarder) HandlePiece(from identity.GatewayIndex, piece *proto
 	return nil
 }
 
+// hasTimeForPiece keeps the fragments of a faulty gateway from delaying the close. Of the three B in its bound H, the
+// last is left for those that are queued, which are at most a third of its budget. An honest gateway sends no piece
+// in that B.
+func (forwarder *Forwarder) hasTimeForPiece(hospital identity.HospitalIndex) bool {
+	if forwarder.timeAfterDeadline <= 0 {
+		return true
+	}
+	planned := forwarder.plan
+	shardCount := forwarder.Round.Layout.ShardCount
+	queuedBytes := forwarder.encodingBytes[hospital] + shardCount*planned.getFragmentBytes(0)
+	for _, fragment := range forwarder.queued {
+		if fragment.hospital == hospital && fragment.transfer.IsPending() {
+			queuedBytes += len(fragment.message.Body)
+		}
+	}
+	return queuedBytes <= planned.budgetBytes*shardCount/(3*planned.rowCount) &&
+		forwarder.timeAfterDeadline < planned.bounds.GetDeliveryLimit(&forwarder.Round.Membership.Hospitals[hospital])
+}
+
 // countQueuedBytes forgets the fragments that have left. recipientBytes is by validator index.
 func (forwarder *Forwarder) countQueuedBytes() (totalBytes int, recipientBytes []int) {
 	forwarder.queued = slices.DeleteFunc(forwarder.queued, func(fragment queuedFragment) bool {
 		return !fragment.transfer.IsPending()
 	})
-	totalBytes = forwarder.encodingBytes
+	for _, sizeBytes := range forwarder.encodingBytes {
+		totalBytes += sizeBytes
+	}
 	recipientBytes = make([]int, len(forwarder.Round.Committee.Keys))
 	for _, fragment := range forwarder.queued {
-		totalBytes += fragment.sizeBytes
-		recipientBytes[fragment.recipient] += fragment.sizeBytes
+		totalBytes += len(fragment.message.Body)
+		recipientBytes[fragment.recipient] += len(fragment.message.Body)
 	}
 	return totalBytes, recipientBytes
 }
@@ -113,37 +143,73 @@ func (forwarder *Forwarder) sendFragments(from identity.GatewayIndex, piece *pro
 		if piece.Preferred.IsSet(index) {
 			priority = wire.PriorityQuorum
 		}
-		queued := queuedFragment{batch: piece.Batch, recipient: index, sizeBytes: len(body), transfer: &wire.Transfer{}}
+		queued := queuedFragment{
+			hospital: from.GetHospital(), batch: piece.Batch, recipient: index,
+			message: message.WithBody(body).WithPriority(priority),
+		}
+		forwarder.sendFragment(&queued)
 		forwarder.queued = append(forwarder.queued, queued)
-		forwarder.Host.Send(key, message.WithBody(body).WithPriority(priority).WithTransfer(queued.transfer))
 	}
 }
 
-// Update withdraws the fragments of batches that the ledger has rejected or superseded.
+func (forwarder *Forwarder) sendFragment(fragment *queuedFragment) {
+	fragment.transfer = &wire.Transfer{}
+	message := fragment.message.WithTransfer(fragment.transfer)
+	if forwarder.isYielding {
+		message = message.WithPriority(wire.PrioritySpeculative)
+	}
+	forwarder.Host.Send(forwarder.Round.Committee.Keys[fragment.recipient], message)
+}
+
+// UpdateDeadline takes the time since the deadline of the uploads, and whether the bound of the relay's own batches
+// has no time left for those of others. Fragments then get only idle links.
+func (forwarder *Forwarder) UpdateDeadline(timeAfterDeadline time.Duration, isYielding bool) {
+	forwarder.timeAfterDeadline = timeAfterDeadline
+	if isYielding == forwarder.isYielding {
+		return
+	}
+	forwarder.isYielding = isYielding
+	forwarder.countQueuedBytes()
+	for index := range forwarder.queued {
+		forwarder.queued[index].transfer.Cancel()
+		forwarder.sendFragment(&forwarder.queued[index])
+	}
+}
+
+// Update withdraws the fragments of batches that the ledger has rejected or superseded, or can no longer accept.
 func (forwarder *Forwarder) Update() {
 	state := forwarder.state
-	if forwarder.updatedHeight == state.Height || len(forwarder.queued) == 0 {
+	if forwarder.updatedHeight == state.Height {
 		return
 	}
 	forwarder.updatedHeight = state.Height
-	forwarder.countQueuedBytes()
-	for _, fragment := range forwarder.queued {
-		isHead := func(head *round.Batch) bool { return head.Digest == fragment.batch }
-		if state.GetVerdict(fragment.batch) != round.VerdictPending && !slices.ContainsFunc(state.Heads, isHead) {
-			fragment.transfer.Cancel()
-		}
+	forwarder.withdrawFragments(func(batch wire.Digest) bool {
+		isPending := state.GetVerdict(batch) == round.VerdictPending && state.Phase != protocol.PhaseRecovery
+		isHead := func(head *round.Batch) bool { return head.Digest == batch }
+		return !isPending && !slices.ContainsFunc(state.Heads, isHead)
+	})
+	if state.Phase == protocol.PhaseRecovery {
+		forwarder.UpdateDeadline(forwarder.timeAfterDeadline, false)
 	}
 }
 
-// RefusePieces drops further pieces, at the deadline. An honest gateway sends none from then on, so the fragments that
-// faulty ones can queue leave within the drain bound, and do not delay the close.
-func (forwarder *Forwarder) RefusePieces() { forwarder.isDue = true }
+// WithdrawBatch withdraws the fragments of a batch that its gateway has abandoned.
+func (forwarder *Forwarder) WithdrawBatch(abandoned wire.Digest) {
+	forwarder.withdrawFragments(func(batch wire.Digest) bool { return batch == abandoned })
+}
+
+func (forwarder *Forwarder) withdrawFragments(isObsolete func(batch wire.Digest) bool) {
+	forwarder.queued = slices.DeleteFunc(forwarder.queued, func(fragment queuedFragment) bool {
+		if fragment.transfer.IsPending() && !isObsolete(fragment.batch) {
+			return false
+		}
+		fragment.transfer.Cancel()
+		return true
+	})
+}
 
 // Stop withdraws all fragments, and drops further pieces.
 func (forwarder *Forwarder) Stop() {
 	forwarder.isStopped = true
-	for _, fragment := range forwarder.queued {
-		fragment.transfer.Cancel()
-	}
-	forwarder.queued = nil
+	forwarder.withdrawFragments(func(wire.Digest) bool { return true })
 }

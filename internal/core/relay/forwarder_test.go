@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,5 +83,43 @@ func TestValidatorThatDoesNotReadHoldsOnlyItsShareOfARelay(t *testing.T) {
 	forwarder.Stop()
 	if count := len(local.takeMessages(wire.KindFragment)); count != 0 {
 		t.Errorf("%d fragments are left after Stop, expected none", count)
+	}
+}
+
+func TestQueuedFragmentsYieldToTheRelaysOwnBatchesUntilTheyAreAbandoned(t *testing.T) {
+	state := newSmallState()
+	local := newHost(state)
+	forwarder := NewForwarder(local.getConfig(0), state)
+	forwarder.sendFragments(member, &protocol.Piece{}, make([][]uint32, 7))
+	requireQueued := func(priority wire.Priority, expected int) {
+		queued := slices.DeleteFunc(slices.Clone(local.sent), sentMessage.IsCanceled)
+		hasOther := slices.ContainsFunc(queued, func(sent sentMessage) bool { return sent.GetPriority() != priority })
+		if len(queued) != expected || hasOther {
+			t.Errorf("%d fragments are queued, expected %d, each with priority %d", len(queued), expected, priority)
+		}
+	}
+	forwarder.UpdateDeadline(time.Second, true)
+	requireQueued(wire.PrioritySpeculative, 7)
+	forwarder.UpdateDeadline(time.Second, false)
+	requireQueued(wire.PrioritySpare, 7)
+	forwarder.WithdrawBatch(wire.Digest{})
+	requireQueued(wire.PrioritySpare, 0)
+}
+
+func TestGatewayQueuesAThirdOfItsBudgetAfterTheDeadline(t *testing.T) {
+	countFragments := func(timeAfterDeadline time.Duration) int {
+		state := newSmallState()
+		local := newHost(state)
+		forwarder := NewForwarder(local.getConfig(0), state)
+		forwarder.UpdateDeadline(timeAfterDeadline, false)
+		rows := make([]byte, forwarder.plan.getPieceBytes(0))
+		for range 100 {
+			_ = forwarder.HandlePiece(member, &protocol.Piece{Round: 1}, rows) // Most exceed the budget.
+		}
+		local.Clock.RunFor(time.Second)
+		return len(local.sent)
+	}
+	if before, after := countFragments(-time.Second), countFragments(time.Second); after == 0 || 3*after > before {
+		t.Errorf("%d fragments are queued after the deadline, expected 1 to a third of %d", after, before)
 	}
 }

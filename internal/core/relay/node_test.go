@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/testing/nodetest"
@@ -66,7 +67,7 @@ func TestPaddedAnnouncementIsNotHeld(t *testing.T) {
 }
 
 // Otherwise faulty gateways could make a relay send 16 shards to each validator during the close, ahead of its sums.
-func TestRelayTakesNoPieceAfterTheDeadline(t *testing.T) {
+func TestRelayTakesNoPieceInTheLastThirdOfTheGatewaysBound(t *testing.T) {
 	cluster := startRelayedUploads(t)
 	cluster.Upload(cluster.Workstations[:relayedIndex]...)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
@@ -85,6 +86,10 @@ func TestRelayTakesNoPieceAfterTheDeadline(t *testing.T) {
 		}
 	}
 	cluster.RunFor(nodetest.PhaseTimeout + time.Second)
+	if !hasResponse(cluster, wire.KindFragment, piece) {
+		t.Error("a piece just after the deadline is dropped, expected fragments")
+	}
+	cluster.RunFor(2 * membership.MinBatchTime)
 	requireRefusal(protocol.PhaseSubmit)
 	cluster.WaitUntil("the close", func() bool {
 		return cluster.Validators[0].Node.GetStatus().Phase == protocol.PhaseRecovery

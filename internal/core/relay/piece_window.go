@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,15 +20,22 @@ const (
 	// A relay is overdue while it lags by maxLag behind a rateDivisor-th of its share of the link.
 	maxLag      = 2 * transfer.StallTimeout
 	rateDivisor = 4
+	// reportTimeout is the time in which the validators should report the fragments of a piece that has left.
+	reportTimeout = transfer.StallTimeout
+	// maxAttemptCount copies of a piece cost as much as its n direct fragments.
+	maxAttemptCount = 3
 )
 
-// pieceWindow sends the pieces of one batch to the relays in turn, and only as fast as the link takes them.
+// pieceWindow sends the pieces of one batch to the relays in turn, and only as fast as the link takes them. A piece
+// that more than k validators still lack after the last one goes to another relay.
 type pieceWindow struct {
 	sender *Sender
+	batch  *relayedBatch
 	header protocol.Piece
-	rows   [][]byte
-	// unassigned holds the indexes of the pieces that no relay has.
-	unassigned []int
+	// rows is nil once at most k validators have yet to acknowledge.
+	rows [][]byte
+	// pieces holds the latest copy of each piece, or nil if no relay has it.
+	pieces []*sentPiece
 	// flows is parallel to plan.relays.
 	flows     []relayFlow
 	updatedAt time.Time
@@ -35,28 +43,36 @@ type pieceWindow struct {
 
 // relayFlow is the transfer to one relay.
 type relayFlow struct {
-	pending []*pendingPiece
+	pending []*sentPiece
 	// lag is the time that the sent bytes do not account for.
 	lag       time.Duration
 	isOverdue bool
 }
 
-type pendingPiece struct {
-	index, sizeBytes, sentBytes int
-	transfer                    wire.Transfer
+// sentPiece is one copy of a piece, for the relay at position in plan.relays.
+type sentPiece struct {
+	index, position, attemptCount int
+	sizeBytes, sentBytes          int
+	transfer                      wire.Transfer
+	// reportDueAt is zero while transfer is pending.
+	reportDueAt time.Time
+	// lostCount validators with an idle downlink lack their fragment of a piece that has left. It is final once the
+	// gateway has sent the piece again or, with hasDirectFragment, a part of it.
+	lostCount         int
+	hasDirectFragment bool
 }
 
-func (sender *Sender) newPieceWindow(digest wire.Digest, disperser *transfer.Disperser) *pieceWindow {
-	validatorCount := len(sender.Round.Committee.Keys)
-	window := &pieceWindow{sender: sender, flows: make([]relayFlow, len(sender.plan.relays))}
+func newPieceWindow(batch *relayedBatch) *pieceWindow {
+	sender := batch.sender
+	window := &pieceWindow{
+		sender: sender, batch: batch,
+		pieces: make([]*sentPiece, sender.plan.pieceCount), flows: make([]relayFlow, len(sender.plan.relays)),
+	}
 	window.header = protocol.Piece{
-		Round: sender.Round.Domain.Round, Batch: digest, Preferred: protocol.NewBitmap(validatorCount),
+		Round: sender.Round.Domain.Round, Batch: batch.digest, Preferred: protocol.NewBitmap(len(batch.recipients)),
 	}
 	for index := range sender.plan.rowCount {
-		window.rows = append(window.rows, disperser.GetPart(index).Body)
-	}
-	for index := range sender.plan.pieceCount {
-		window.unassigned = append(window.unassigned, index)
+		window.rows = append(window.rows, batch.disperser.GetPart(index).Body)
 	}
 	return window
 }
@@ -70,35 +86,115 @@ func (window *pieceWindow) setPreferred(disperser *transfer.Disperser) {
 	}
 }
 
-// update refills the window, and reports whether each piece has left or no relay remains.
-func (window *pieceWindow) update(now time.Time) (isDone bool) {
-	sender := window.sender
+// update follows the pieces in transit, and counts the losses of those that have left.
+func (window *pieceWindow) update(now time.Time) {
+	batch := window.batch
 	window.updateLags(now)
-	unsentBytes := 0
+	for _, piece := range window.pieces {
+		if piece != nil && !piece.reportDueAt.IsZero() && !piece.hasDirectFragment {
+			_, piece.lostCount = batch.countRecipients(piece.index)
+			if !window.isReportOverdue(piece) {
+				piece.lostCount = min(piece.lostCount, window.sender.plan.rowCount) // The reports may be on their way.
+			}
+		}
+	}
+	if window.rows != nil && len(batch.recipients)-batch.countAcknowledgements() <= window.sender.plan.rowCount {
+		window.cancel()
+		window.rows = nil
+	}
+}
+
+func (window *pieceWindow) isReportOverdue(piece *sentPiece) bool {
+	return !piece.reportDueAt.IsZero() && !window.updatedAt.Before(piece.reportDueAt)
+}
+
+// groupPieces returns the indexes of the pieces that no relay has, of those that are overdue at their relay or at the
+// validators, and of the others. Each list descends, because the relays get the pieces in ascending order.
+func (window *pieceWindow) groupPieces() (unassigned, overdue, inTransit []int) {
+	for index, piece := range slices.Backward(window.pieces) {
+		switch {
+		case piece == nil:
+			unassigned = append(unassigned, index)
+		case window.isReportOverdue(piece), piece.reportDueAt.IsZero() && window.flows[piece.position].isOverdue:
+			overdue = append(overdue, index)
+		default:
+			inTransit = append(inTransit, index)
+		}
+	}
+	return unassigned, overdue, inTransit
+}
+
+func (window *pieceWindow) recordDirectFragment(index int) {
+	if piece := window.pieces[index]; piece != nil {
+		piece.hasDirectFragment = true
+	}
+}
+
+// listCandidates returns the pieces that cost less than their direct fragments: those that no relay has, and those
+// that their relay has lost.
+func (window *pieceWindow) listCandidates() (unassigned, lost []int) {
+	rowCount := window.sender.plan.rowCount
+	for index, piece := range window.pieces {
+		if piece != nil && (!window.isReportOverdue(piece) || piece.attemptCount >= maxAttemptCount) {
+			continue
+		}
+		switch totalCount, idleCount := window.batch.countRecipients(index); {
+		case piece == nil && totalCount > rowCount:
+			unassigned = append(unassigned, index)
+		case idleCount > rowCount:
+			lost = append(lost, index)
+		}
+	}
+	return unassigned, lost
+}
+
+// refill sends pieces of up to maxBytes, and returns their size.
+func (window *pieceWindow) refill(maxBytes int) (addedBytes int) {
+	if window.rows == nil {
+		return 0
+	}
+	sender := window.sender
+	lostCounts := sender.countLosses()
+	unassigned, _ := window.listCandidates()
+	queuedBytes := 0
 	for position := range window.flows {
 		flow := &window.flows[position]
 		// The own link may be at fault, so an overdue relay keeps its pieces while there are others to send.
 		switch {
 		case !flow.isOverdue:
-			for _, piece := range flow.pending {
-				unsentBytes += piece.sizeBytes - piece.sentBytes
-			}
+			queuedBytes += flow.countQueuedBytes()
 		case len(flow.pending) == 0:
 		case !sender.IsReachable(sender.Round.Committee.Keys[sender.plan.relays[position]]),
-			len(window.unassigned) == 0 && window.selectRelay() >= 0:
+			len(unassigned) == 0 && window.selectRelay(lostCounts, false) >= 0:
 			window.withdrawPieces(flow)
 		}
 	}
-	pieceBytes := sender.plan.rowCount * sender.plan.getFragmentBytes(0)
-	windowBytes := max(windowPieceCount*pieceBytes, int(float64(sender.Host.GetLinkRates().Send)*windowTime.Seconds()))
-	for unsentBytes < windowBytes && len(window.unassigned) > 0 {
-		position := window.selectRelay()
+	// A busy relay is late but loses nothing, so the lost pieces come last.
+	unassigned, lost := window.listCandidates()
+	windowBytes := max(windowPieceCount*sender.plan.getPieceBytes(0), sender.computeWindowBytes())
+	for _, index := range append(unassigned, lost...) {
+		if queuedBytes+addedBytes >= windowBytes || addedBytes+sender.plan.getPieceBytes(index) > maxBytes {
+			break
+		}
+		position := window.selectRelay(lostCounts, window.pieces[index] != nil)
 		if position < 0 {
 			break
 		}
-		unsentBytes += window.sendPiece(position)
+		addedBytes += window.sendPiece(index, position)
 	}
-	return window.countBusyFlows() == 0
+	return addedBytes
+}
+
+// countLosses returns, by position in plan.relays, the most fragments of one piece that the relay has not delivered,
+// or -1 if it has not got a piece yet.
+func (sender *Sender) countLosses() []int {
+	lostCounts := slices.Repeat([]int{-1}, len(sender.plan.relays))
+	for _, piece := range sender.sentPieces {
+		if !piece.reportDueAt.IsZero() {
+			lostCounts[piece.position] = max(lostCounts[piece.position], piece.lostCount)
+		}
+	}
+	return lostCounts
 }
 
 func (window *pieceWindow) updateLags(now time.Time) {
@@ -109,7 +205,10 @@ func (window *pieceWindow) updateLags(now time.Time) {
 	timeout := sender.TimeoutFactor.Scale(maxLag)
 	for position := range window.flows {
 		if flow := &window.flows[position]; len(flow.pending) > 0 {
-			earned := sender.TimeoutFactor.Scale(rate.ComputeTime(shareCount * flow.collectSentBytes()))
+			relayRate := getApprovedRate(sender.Round, sender.plan.relays[position].GetHospital())
+			forwardTime := relayRate.ComputeTime(len(window.batch.recipients) * sender.plan.getFragmentBytes(0))
+			sentBytes := flow.collectSentBytes(now.Add(sender.TimeoutFactor.Scale(reportTimeout + forwardTime)))
+			earned := sender.TimeoutFactor.Scale(rate.ComputeTime(shareCount * sentBytes))
 			// The limit lets a relay recover at once after a long outage.
 			flow.lag = min(max(flow.lag+now.Sub(window.updatedAt)-earned, 0), 2*timeout)
 			flow.isOverdue = flow.lag > timeout
@@ -127,17 +226,51 @@ func (window *pieceWindow) countBusyFlows() (count int) {
 	return count
 }
 
-// collectSentBytes forgets the pieces that have left, and returns what was sent since its last call.
-func (flow *relayFlow) collectSentBytes() (addedBytes int) {
-	flow.pending = slices.DeleteFunc(flow.pending, func(piece *pendingPiece) bool {
+// isBusy reports whether a relay that is not overdue has yet to receive a piece.
+func (window *pieceWindow) isBusy() bool {
+	return slices.ContainsFunc(window.flows, func(flow relayFlow) bool {
+		return !flow.isOverdue && flow.countQueuedBytes() > 0
+	})
+}
+
+func (flow *relayFlow) countQueuedBytes() (sizeBytes int) {
+	for _, piece := range flow.pending {
+		sizeBytes += piece.sizeBytes - piece.sentBytes
+	}
+	return sizeBytes
+}
+
+// countQueuedBytes returns the unsent bytes of the pieces in transit.
+func (window *pieceWindow) countQueuedBytes() (sizeBytes int) {
+	for position := range window.flows {
+		sizeBytes += window.flows[position].countQueuedBytes()
+	}
+	return sizeBytes
+}
+
+// countUnsentBytes adds to countQueuedBytes the pieces that have yet to go to a first relay.
+func (window *pieceWindow) countUnsentBytes() int {
+	sizeBytes := window.countQueuedBytes()
+	unassigned, _ := window.listCandidates()
+	for _, index := range unassigned {
+		sizeBytes += window.sender.plan.getPieceBytes(index)
+	}
+	return sizeBytes
+}
+
+// collectSentBytes gives the pieces that have left their reportDueAt, and returns what was sent since its last call.
+func (flow *relayFlow) collectSentBytes(reportDueAt time.Time) (addedBytes int) {
+	flow.pending = slices.DeleteFunc(flow.pending, func(piece *sentPiece) bool {
 		// A copy after a reconnection earns no time, or a relay could keep a piece by starting over.
 		sentBytes := min(piece.transfer.CountSentBytes(), piece.sizeBytes)
-		if !piece.transfer.IsPending() {
+		hasLeft := !piece.transfer.IsPending()
+		if hasLeft {
 			sentBytes = piece.sizeBytes
+			piece.reportDueAt = reportDueAt
 		}
 		addedBytes += sentBytes - piece.sentBytes
 		piece.sentBytes = sentBytes
-		return !piece.transfer.IsPending()
+		return hasLeft
 	})
 	return addedBytes
 }
@@ -146,32 +279,46 @@ func (flow *relayFlow) collectSentBytes() (addedBytes int) {
 func (window *pieceWindow) withdrawPieces(flow *relayFlow) {
 	for _, piece := range flow.pending {
 		piece.transfer.Cancel()
-		window.unassigned = slices.Insert(window.unassigned, 0, piece.index)
+		window.pieces[piece.index] = nil
 	}
 	flow.pending = nil
 }
 
 func (window *pieceWindow) cancel() {
+	window.sender.sentPieces = slices.DeleteFunc(window.sender.sentPieces, func(piece *sentPiece) bool {
+		// Its reports may have been on their way, so the piece says nothing about its relay.
+		return window.pieces[piece.index] == piece && !window.isReportOverdue(piece)
+	})
 	for position := range window.flows {
 		window.withdrawPieces(&window.flows[position])
 	}
 }
 
-// selectRelay returns the position of the next usable relay with the fewest pending pieces, or -1. An overdue one comes
-// last, and only if it has none.
-func (window *pieceWindow) selectRelay() (selected int) {
+// selectRelay returns the position of the next usable relay with the fewest pending pieces and losses, or -1. An
+// overdue one comes last, and only if it has none. lostCounts is the result of countLosses. A repeated piece needs a
+// relay that has lost no piece, and prefers one that has delivered some.
+func (window *pieceWindow) selectRelay(lostCounts []int, isRepeated bool) (selected int) {
 	sender := window.sender
+	rowCount := sender.plan.rowCount
 	selected = -1
 	minCost := math.MaxInt
 	for offset := range window.flows {
 		position := (sender.nextRelay + offset) % len(window.flows)
 		flow := &window.flows[position]
-		cost := len(flow.pending)
-		if flow.isOverdue {
-			cost = sender.plan.pieceCount
+		relay := sender.plan.relays[position]
+		lostCount := lostCounts[position]
+		if isRepeated && lostCount < 0 {
+			lostCount = rowCount
 		}
-		isAvailable := !flow.isOverdue || len(flow.pending) == 0
-		if cost < minCost && isAvailable && sender.isRelayUsable(sender.plan.relays[position]) {
+		// The loss of k fragments costs a piece, and outweighs a full window.
+		cost := len(flow.pending) + windowPieceCount*max(lostCount, 0)/rowCount
+		// A whole shard has a lower priority, and would hold up the piece on their connection.
+		target := &window.batch.recipients[relay]
+		if flow.isOverdue || target.isShardSent && !target.isAcknowledged {
+			cost = math.MaxInt - 1
+		}
+		isAvailable := (!flow.isOverdue || len(flow.pending) == 0) && (!isRepeated || lostCount <= rowCount)
+		if cost < minCost && isAvailable && sender.isRelayUsable(relay) {
 			selected = position
 			minCost = cost
 		}
@@ -179,19 +326,23 @@ func (window *pieceWindow) selectRelay() (selected int) {
 	return selected
 }
 
-// sendPiece sends the next piece to the relay at position.
-func (window *pieceWindow) sendPiece(position int) (sizeBytes int) {
+// sendPiece sends the piece with index to the relay at position.
+func (window *pieceWindow) sendPiece(index, position int) (sizeBytes int) {
 	sender := window.sender
 	relay := sender.plan.relays[position]
 	header := window.header
-	header.Index = window.unassigned[0]
-	window.unassigned = window.unassigned[1:]
-	body := make([]byte, 0, len(window.rows)*sender.plan.getFragmentBytes(header.Index))
+	header.Index = index
+	body := make([]byte, 0, sender.plan.getPieceBytes(index))
 	for _, row := range window.rows {
-		body = append(body, sender.plan.getFragment(row, header.Index)...)
+		body = append(body, sender.plan.getFragment(row, index)...)
 	}
 	message := wire.NewMessage(wire.KindPiece, header).WithBody(body).WithPriority(wire.PriorityQuorum)
-	piece := &pendingPiece{index: header.Index, sizeBytes: message.GetSize()}
+	previous := cmp.Or(window.pieces[index], &sentPiece{})
+	piece := &sentPiece{
+		index: index, position: position, attemptCount: previous.attemptCount + 1, sizeBytes: message.GetSize(),
+	}
+	window.pieces[index] = piece
+	sender.sentPieces = append(sender.sentPieces, piece)
 	flow := &window.flows[position]
 	if flow.isOverdue {
 		*flow = relayFlow{}

@@ -5,7 +5,8 @@
 // own. That validator's Assembler joins them to the shard, which is then verified and acknowledged like any other.
 //
 // The gateway itself sends each validator the manifest and the digests of its fragments. So a relay can only withhold
-// a fragment, which the gateway then sends directly. journal/relays.md has the reasons and the measurements.
+// a fragment. The validators report what they have, and the gateway sends the rest through another relay or directly.
+// journal/relays.md and journal/relays-after-the-deadline.md have the reasons and the measurements.
 package relay
 
 import (
@@ -14,6 +15,7 @@ import (
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 )
@@ -21,13 +23,13 @@ import (
 const (
 	// minGain is the factor by which a direct dispersal must outlast everything else in the round.
 	minGain = 1.25
-	// maxRelayedShardBytes bounds one shard of each relayed gateway, and so the memory of an Assembler.
+	// maxRelayedShardBytes bounds one shard of each relayed hospital, and so the memory of an Assembler.
 	maxRelayedShardBytes = 1 << 30
 	// maxForwardedShardCount bounds what a relay sends one validator in a round, within the quota of package pacing.
 	maxForwardedShardCount = 16
 
-	// usualPieceCount pieces leave 2% of a shard to be forwarded after the gateway's last byte.
-	usualPieceCount = 64
+	// usualPieceCount pieces make a relay that withholds one cost 0.4% of a batch.
+	usualPieceCount = 256
 	// A fragment of minFragmentLength elements has 1% of headers. One of maxFragmentLength is hashed on the event loop.
 	minFragmentLength = 8 << 10
 	maxFragmentLength = 256 << 10
@@ -40,6 +42,7 @@ type plan struct {
 	isRelayed map[identity.HospitalIndex]bool
 	// budgetBytes is the size of the pieces that one relay takes from one hospital.
 	budgetBytes int
+	bounds      membership.DrainBounds
 
 	rowCount, shardLength int
 	// All of the pieceCount fragments of a shard, but the last, have fragmentLength elements.
@@ -48,7 +51,7 @@ type plan struct {
 
 func newPlan(context *round.Context) *plan {
 	layout := context.Layout
-	planned := &plan{rowCount: layout.RowCount, shardLength: layout.GetShardLength()}
+	planned := &plan{rowCount: layout.RowCount, shardLength: layout.GetShardLength(), bounds: context.GetDrainBounds()}
 	length := min(max(divideUp(planned.shardLength, usualPieceCount), minFragmentLength), maxFragmentLength)
 	// With more than k pieces, each is within the size limit of a shard.
 	planned.fragmentLength = min(length, divideUp(planned.shardLength, layout.RowCount+1))
@@ -99,9 +102,6 @@ func (planned *plan) assignRoles(context *round.Context) {
 		relayBatchCount := 1 + float64(rank+1)/float64(len(planned.relays))
 		relayTime := relayBatchCount * float64(validatorCount) / relayRate
 		shardBytes += field.ElementSize * planned.shardLength
-		if hospitals[hospital].Standby.IsEnrolled() {
-			shardBytes += field.ElementSize * planned.shardLength
-		}
 		if float64(validatorCount)/rate < minGain*max(minTime, relayTime) || shardBytes > maxRelayedShardBytes {
 			return
 		}
@@ -120,6 +120,10 @@ func (planned *plan) getFragment(shard []byte, index int) []byte {
 
 func (planned *plan) getFragmentBytes(index int) int {
 	return field.ElementSize * min(planned.fragmentLength, planned.shardLength-index*planned.fragmentLength)
+}
+
+func (planned *plan) getPieceBytes(index int) int {
+	return planned.rowCount * planned.getFragmentBytes(index)
 }
 
 // Config is what each part of this package needs from its process, for one round.

@@ -52,3 +52,13 @@ func TestPiecesCoverAShardAndFitItsSizeLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbysDoNotReduceTheRelayedHospitals(t *testing.T) {
+	state := newState(100e6, 31, repeatRates(21, 1000, 45, 300, 33, 100, 13, 50, 8, 30)...)
+	for index := range state.Membership.Hospitals {
+		state.Membership.Hospitals[index].Standby.Key[0] = 1
+	}
+	if actual := len(newPlan(state.Context).isRelayed); actual != 21 {
+		t.Errorf("%d hospitals are relayed, expected the 21 slowest", actual)
+	}
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,17 +13,14 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-const (
-	// tickInterval is the period at which a Sender with work refills its window of pieces.
-	tickInterval = 100 * time.Millisecond
-	// fallbackTime is the time in which a Sender learns which fragments are missing.
-	fallbackTime = 2 * transfer.StallTimeout
-)
+// tickInterval is the period at which a Sender with work refills its windows.
+const tickInterval = 100 * time.Millisecond
 
 // Owner is the gateway of a Sender.
 type Owner interface {
-	// GetRemainingTime returns the time until the deadline of the uploads. The owner's clock may be another.
-	GetRemainingTime() time.Duration
+	// GetDeliveryTimeout returns the time in which the batches in transit must be able to end, so that the gateway's
+	// bound H has time for all that may follow. The owner's clock may be another.
+	GetDeliveryTimeout() time.Duration
 	// IsCertificatePending reports whether a delivered batch lacks its certificate.
 	IsCertificatePending() bool
 }
@@ -30,7 +28,9 @@ type Owner interface {
 // Sender delivers a gateway's batches through the relays. It serves the whole round, because validators that lack a
 // fragment still need it once the uploads have ended.
 //
-// From the deadline on it sends only directly, so a batch in transit then ends no later than without relays.
+// It sends a piece only if, after the loss of all pieces in transit, it could still send each unreported fragment
+// directly within Owner.GetDeliveryTimeout. Without that spare time it does so. The bound H thus needs no time for
+// relays, whatever they do. A delivered piece costs k fragments and saves n, which adds spare time.
 type Sender struct {
 	Config
 	plan  *plan
@@ -39,24 +39,10 @@ type Sender struct {
 	batches []*relayedBatch
 	// usedBytes counts the pieces for each relay.
 	usedBytes map[identity.ValidatorIndex]int
+	// sentPieces holds those of the round, which show the losses of each relay.
+	sentPieces []*sentPiece
 	// nextRelay is an index into plan.relays, modulo its length.
 	nextRelay int
-	// hasFailed is set once the relays have cost a batch more than they could save. All batches then go directly, so
-	// faulty relays delay the gateway by the time of one direct dispersal in all.
-	hasFailed bool
-}
-
-type relayedBatch struct {
-	digest    wire.Digest
-	disperser *transfer.Disperser
-	// announcements is nil once the disperser has started.
-	announcements []wire.Message
-	// pieces is nil once each has left or the relays are given up.
-	pieces *pieceWindow
-	// expiresAt ends the wait for the relays. It is zero before the first piece.
-	expiresAt time.Time
-	// directBytes is, by validator index, the part of its shard that the gateway has sent itself.
-	directBytes []int
 }
 
 // NewSender returns the sender of the gateway config.Self.
@@ -68,29 +54,23 @@ func NewSender(config Config) *Sender {
 	}
 }
 
-// IsUseful reports whether a batch that owner delivers now should go through the relays.
-func (sender *Sender) IsUseful(owner Owner) bool {
-	if !sender.plan.isRelayed[sender.Self.GetHospital()] || sender.hasFailed || sender.isDeadlineNear(owner) {
-		return false
-	}
+// IsUseful reports whether a batch that is delivered now should go through the relays.
+func (sender *Sender) IsUseful(Owner) bool {
 	// The link may be much faster than approved.
-	return sender.computeDirectTime() > transfer.StallTimeout &&
+	directBytes := len(sender.Round.Committee.Keys) * field.ElementSize * sender.plan.shardLength
+	return sender.plan.isRelayed[sender.Self.GetHospital()] &&
+		sender.Host.GetLinkRates().Send.ComputeTime(directBytes) > transfer.StallTimeout &&
 		slices.ContainsFunc(sender.plan.relays, sender.isRelayUsable)
 }
 
-func (sender *Sender) isDeadlineNear(owner Owner) bool {
-	return owner.GetRemainingTime() < sender.TimeoutFactor.Scale(fallbackTime)
-}
-
-func (sender *Sender) computeDirectTime() time.Duration {
-	shardBytes := field.ElementSize * sender.plan.shardLength
-	return sender.Host.GetLinkRates().Send.ComputeTime(len(sender.Round.Committee.Keys) * shardBytes)
-}
-
 func (sender *Sender) isRelayUsable(relay identity.ValidatorIndex) bool {
-	pieceBytes := sender.plan.rowCount * sender.plan.getFragmentBytes(0)
-	return sender.usedBytes[relay]+pieceBytes <= sender.plan.budgetBytes &&
+	return sender.usedBytes[relay]+sender.plan.getPieceBytes(0) <= sender.plan.budgetBytes &&
 		sender.IsReachable(sender.Round.Committee.Keys[relay])
+}
+
+// computeWindowBytes returns the bytes that keep the uplink busy for windowTime.
+func (sender *Sender) computeWindowBytes() int {
+	return int(float64(sender.Host.GetLinkRates().Send) * windowTime.Seconds())
 }
 
 // HashFragments returns the protocol.ShardDelivery.FragmentDigests of each shard. It may run outside the event loop.
@@ -110,14 +90,8 @@ func (sender *Sender) Start(
 	owner Owner, digest wire.Digest, disperser *transfer.Disperser, announcements []wire.Message,
 ) {
 	sender.owner = owner
-	if hospital := sender.Self.GetHospital(); sender.Round.Committee.HasValidator(hospital) {
-		announcements[hospital] = disperser.GetPart(int(hospital)) // It does not cross the slow link.
-	}
 	disperser.PostponeProbes()
-	sender.batches = append(sender.batches, &relayedBatch{
-		digest: digest, disperser: disperser, announcements: announcements,
-		pieces: sender.newPieceWindow(digest, disperser), directBytes: make([]int, len(announcements)),
-	})
+	sender.batches = append(sender.batches, sender.newRelayedBatch(digest, disperser, announcements))
 	if len(sender.batches) == 1 {
 		sender.updateBatches()
 	}
@@ -125,56 +99,65 @@ func (sender *Sender) Start(
 
 // updateBatches repeats itself while there is a batch.
 func (sender *Sender) updateBatches() {
-	now := sender.Host.Now()
-	// A validator needs a parent before its child, so only the oldest batch sends pieces.
-	isLinkFree := true
 	sender.batches = slices.DeleteFunc(sender.batches, func(batch *relayedBatch) bool {
-		isEnded := batch.disperser.IsEnded()
-		switch {
-		case batch.pieces == nil:
-		case isEnded || sender.isExpired(batch):
-			sender.hasFailed = sender.hasFailed || !isEnded
-			batch.pieces.cancel()
-			batch.pieces = nil
-			if batch.announcements != nil && !isEnded {
-				batch.disperser.Start()
-			}
-		default:
-			batch.disperser.PostponeProbes()
-			if isLinkFree {
-				isLinkFree = sender.updatePieces(batch, now)
-			}
+		if batch.disperser.IsEnded() {
+			batch.cancel()
+			return true
 		}
-		if !isEnded {
-			batch.disperser.Update()
-		}
-		return isEnded
+		batch.update()
+		return false
 	})
-	if len(sender.batches) > 0 {
-		sender.Host.After(tickInterval, sender.updateBatches)
+	if len(sender.batches) == 0 {
+		return
+	}
+	sender.Host.After(tickInterval, sender.updateBatches)
+	started, isUrgent := sender.sendPieces()
+	// Direct fragments cost more than pieces, so they get only an idle link while there is spare time.
+	isBusy := slices.ContainsFunc(started, func(batch *relayedBatch) bool { return batch.window.isBusy() })
+	for _, batch := range started {
+		if isBusy && !isUrgent {
+			batch.withdrawUnsentFragments()
+		} else {
+			batch.sendFragments(isUrgent)
+		}
 	}
 }
 
-func (sender *Sender) updatePieces(batch *relayedBatch, now time.Time) (isDone bool) {
-	// An earlier announcement would replace that of a batch whose pieces have yet to leave.
-	if batch.announcements != nil {
-		batch.disperser.StartWithAnnouncements(batch.announcements)
-		batch.announcements = nil
-		batch.pieces.setPreferred(batch.disperser)
-		own := &sender.Round.Membership.Hospitals[sender.Self.GetHospital()]
-		batch.expiresAt = now.Add(max(sender.Round.GetDrainBounds().GetBatchTime(own), sender.computeDirectTime()))
+// sendPieces starts the batches in order, because a validator needs a parent before its child, and refills their
+// windows. isUrgent reports that the spare time allows no further piece.
+func (sender *Sender) sendPieces() (started []*relayedBatch, isUrgent bool) {
+	spareBytes := sender.computeSpareBytes()
+	incompleteCount := 0
+	isLinkFree := true
+	for _, batch := range sender.batches {
+		if batch.announcements != nil {
+			// A further announcement would replace that of a shard which a quorum still assembles.
+			if !isLinkFree || incompleteCount >= maxAssemblyCount {
+				break
+			}
+			batch.start()
+		}
+		started = append(started, batch)
+		spareBytes -= batch.window.refill(spareBytes)
+		isLinkFree = isLinkFree && batch.window.countUnsentBytes() == 0
+		if batch.countAcknowledgements() < sender.Round.Committee.GetQuorum() {
+			incompleteCount++
+		}
 	}
-	isDone = batch.pieces.update(now)
-	if isDone {
-		batch.pieces = nil
-	}
-	return isDone
+	return started, spareBytes < sender.plan.getPieceBytes(0)
 }
 
-// isExpired reports whether the relays have failed or have had the time of a direct dispersal, or the deadline is near.
-func (sender *Sender) isExpired(batch *relayedBatch) bool {
-	isLate := !batch.expiresAt.IsZero() && sender.Host.Now().After(batch.expiresAt)
-	return isLate || sender.hasFailed || sender.isDeadlineNear(sender.owner)
+// computeSpareBytes returns the size of the further pieces that may be lost, at the approved rates.
+func (sender *Sender) computeSpareBytes() int {
+	if !sender.owner.IsCertificatePending() {
+		return math.MaxInt
+	}
+	// The direct fragments start up to one tick late.
+	spareTime := sender.owner.GetDeliveryTimeout() - tickInterval
+	for _, batch := range sender.batches {
+		spareTime -= batch.computeDirectTime()
+	}
+	return int(float64(getApprovedRate(sender.Round, sender.Self.GetHospital())) * spareTime.Seconds())
 }
 
 func (sender *Sender) findBatch(digest wire.Digest) *relayedBatch {
@@ -188,20 +171,11 @@ func (sender *Sender) findBatch(digest wire.Digest) *relayedBatch {
 // GetProgress returns how much of the batch with digest has left for the relays, or zeros if it goes directly.
 func (sender *Sender) GetProgress(digest wire.Digest) (sentBytes, totalBytes int) {
 	batch := sender.findBatch(digest)
-	if batch == nil || sender.hasFailed {
+	if batch == nil {
 		return 0, 0
 	}
 	totalBytes = field.ElementSize * sender.plan.shardLength * sender.plan.rowCount
-	if batch.pieces == nil {
-		return totalBytes, totalBytes
-	}
-	unsentBytes := len(batch.pieces.unassigned) * sender.plan.rowCount * sender.plan.getFragmentBytes(0)
-	for _, flow := range batch.pieces.flows {
-		for _, piece := range flow.pending {
-			unsentBytes += piece.sizeBytes - piece.sentBytes
-		}
-	}
-	return max(totalBytes-unsentBytes, 0), totalBytes
+	return max(totalBytes-batch.window.countUnsentBytes(), 0), totalBytes
 }
 
 // HandleReply follows the answers of validator from, also when the gateway no longer does.
@@ -210,60 +184,24 @@ func (sender *Sender) HandleReply(from identity.ValidatorIndex, reply *protocol.
 	case batch == nil:
 	case reply.Acknowledgement != nil:
 		batch.disperser.HandleAcknowledgement(int(from))
-	case reply.IsMissing && reply.Refusal == "" && batch.disperser.MayAcknowledge(int(from)):
-		if batch.disperser.IsProbed(int(from)) {
-			sender.recordDirectBytes(batch, from, field.ElementSize*sender.plan.shardLength)
-		}
-		batch.disperser.HandleMissing(int(from))
+		batch.recipients[from].isAcknowledged = true
+		batch.recipients[from].cancelFragments()
+	case reply.IsMissing && reply.Refusal == "":
+		batch.resendShard(int(from))
 	}
 }
 
-// HandleReport sends validator from the fragments that the relays have not delivered. It cannot tell a faulty relay
-// from a busy one, and need not: probes follow the last piece, so the own uplink has nothing better to do.
+// HandleReport records which fragments validator from has.
 func (sender *Sender) HandleReport(from identity.ValidatorIndex, report *protocol.FragmentReport) {
-	batch := sender.findBatch(report.Batch)
-	isComplete := !slices.ContainsFunc(report.Missing, func(bits byte) bool { return bits != 0 })
-	if batch == nil || isComplete || !batch.disperser.IsProbed(int(from)) {
-		return
+	if batch := sender.findBatch(report.Batch); batch != nil {
+		batch.recordReport(int(from), report)
 	}
-	if batch.disperser.HasSentFragments(int(from)) {
-		// The probe has followed those fragments, so a connection has lost some.
-		sender.HandleReply(from, &protocol.DeliveryReply{Subject: report.Batch, IsMissing: true})
-		return
-	}
-	// A second copy would only prolong the wait for a full downlink.
-	isUrgent := sender.isExpired(batch) && sender.owner.IsCertificatePending()
-	if report.IsDownlinkFull && !isUrgent {
-		return
-	}
-	planned := sender.plan
-	shard := batch.disperser.GetPart(int(from)).Body
-	// The relays may still deliver, and they do so in ascending order.
-	for index := planned.pieceCount - 1; index >= 0; index-- {
-		if report.Missing.IsSet(index) {
-			header := protocol.Fragment{Gateway: sender.Self, Batch: batch.digest, Index: index}
-			message := wire.NewMessage(wire.KindFragment, header).WithBody(planned.getFragment(shard, index))
-			batch.disperser.SendFragment(int(from), message)
-			sender.recordDirectBytes(batch, from, len(message.Body))
-		}
-	}
-	sender.hasFailed = sender.hasFailed || isUrgent
-}
-
-// recordDirectBytes gives up the relays at k shards. A validator counts for at most one, so false reports of f do not.
-func (sender *Sender) recordDirectBytes(batch *relayedBatch, to identity.ValidatorIndex, sizeBytes int) {
-	shardBytes := field.ElementSize * sender.plan.shardLength
-	batch.directBytes[to] = min(batch.directBytes[to]+sizeBytes, shardBytes)
-	totalBytes := 0
-	for _, sentBytes := range batch.directBytes {
-		totalBytes += sentBytes
-	}
-	sender.hasFailed = sender.hasFailed || totalBytes >= sender.plan.rowCount*shardBytes
 }
 
 // Close withdraws all that has not been sent, at the end of the round.
 func (sender *Sender) Close() {
 	for _, batch := range sender.batches {
 		batch.disperser.Cancel()
+		batch.cancel()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
@@ -18,23 +19,32 @@ type senderTest struct {
 	*testHost
 	sender      *Sender
 	shards      [][]uint32
-	deadline    time.Time
+	timeoutAt   time.Time
 	isCertified bool
+	// isFragmentLost keeps the fragment of piece 1 from validator 4.
+	isFragmentLost bool
+	dispersers     []*transfer.Disperser
 }
 
-func (test *senderTest) GetRemainingTime() time.Duration { return test.deadline.Sub(test.Now()) }
+func (test *senderTest) GetDeliveryTimeout() time.Duration { return test.timeoutAt.Sub(test.Now()) }
 
 func (test *senderTest) IsCertificatePending() bool { return !test.isCertified }
 
 // startSender has the member deliver one batch, whose digest is zero.
 func startSender(timeout time.Duration) *senderTest {
-	state := newSmallState()
-	test := &senderTest{testHost: newHost(state), shards: makeShards(state)}
-	test.sendRate = getApprovedRate(state.Context, member.GetHospital())
-	test.deadline = test.Now().Add(timeout)
-	test.sender = NewSender(test.getConfig(member))
+	test := newSenderTest(newSmallState(), timeout)
 	test.startBatch(wire.Digest{})
 	test.takeMessages(wire.KindShardDelivery)
+	return test
+}
+
+// newSenderTest has the sender of the last hospital of state.
+func newSenderTest(state *round.State, timeout time.Duration) *senderTest {
+	self := identity.GatewayIndex(len(state.Membership.Hospitals) - 1)
+	test := &senderTest{testHost: newHost(state), shards: makeShards(state)}
+	test.sendRate = getApprovedRate(state.Context, self.GetHospital())
+	test.timeoutAt = test.Now().Add(timeout)
+	test.sender = NewSender(test.getConfig(self))
 	return test
 }
 
@@ -44,11 +54,13 @@ func (test *senderTest) startBatch(digest wire.Digest) {
 		announcements = append(announcements, wire.Message{Kind: wire.KindShardDelivery})
 		parts = append(parts, wire.Message{Kind: wire.KindShardDelivery, Body: field.AsBytes(shard)})
 	}
-	test.sender.Start(test, digest, transfer.NewDisperser(transfer.Dispersal{
+	disperser := transfer.NewDisperser(transfer.Dispersal{
 		Host: test, TimeoutFactor: 1, Committee: test.state.Committee, IsConnected: test.sender.IsReachable,
 		GetReceiveRate: func(identity.PublicKey) host.Rate { return 1 }, Parts: parts,
 		Probe: wire.Message{Kind: wire.KindShardProbe},
-	}), announcements)
+	})
+	test.dispersers = append(test.dispersers, disperser)
+	test.sender.Start(test, digest, disperser, announcements)
 }
 
 // runRelays lets all relays but stalled take their pieces for duration, and returns the relay of each piece.
@@ -58,17 +70,33 @@ func (test *senderTest) runRelays(duration time.Duration, stalled ...int) (relay
 		for _, piece := range test.takeMessages(wire.KindPiece, stalled...) {
 			index := decodeHeader[protocol.Piece](piece).Index
 			relays[index] = append(relays[index], piece.to)
+			test.reportPiece(piece)
 		}
 		test.Clock.RunFor(tickInterval)
 	}
 	return relays
 }
 
-// report has validator report its second fragment missing, and returns the fragments that it is then sent.
-func (test *senderTest) report(validator identity.ValidatorIndex, isDownlinkFull bool) []sentMessage {
-	test.sender.HandleReport(validator,
-		&protocol.FragmentReport{Missing: protocol.Bitmap{2}, IsDownlinkFull: isDownlinkFull})
-	return test.takeMessages(wire.KindFragment)
+// reportPiece has each validator report its fragment of piece, apart from the lost one.
+func (test *senderTest) reportPiece(piece sentMessage) {
+	header := decodeHeader[protocol.Piece](piece)
+	for validator := range test.shards {
+		if !test.isFragmentLost || validator != 4 || header.Index != 1 {
+			test.reportFragment(validator, header.Batch, header.Index)
+		}
+	}
+}
+
+func (test *senderTest) reportFragment(validator int, batch wire.Digest, received int) {
+	report := &protocol.FragmentReport{
+		Batch: batch, Missing: protocol.NewBitmap(test.sender.plan.pieceCount), IsDownlinkFull: test.isDownlinkFull,
+	}
+	for index := range test.sender.plan.pieceCount {
+		if index != received {
+			report.Missing.Set(index)
+		}
+	}
+	test.sender.HandleReport(identity.ValidatorIndex(validator), report)
 }
 
 func TestEachPieceReachesOneRelayThatReads(t *testing.T) {
@@ -115,48 +143,42 @@ func TestOutageOfTheOwnLinkDoesNotEndTheUseOfRelays(t *testing.T) {
 
 func TestOnlyMissingFragmentsAreSentDirectlyAndOnce(t *testing.T) {
 	test := startSender(time.Hour)
-	if len(test.report(4, false)) > 0 {
-		t.Error("a report without a probe is answered")
-	}
-	test.runRelays(3 * time.Second)
-	if len(test.report(4, true)) > 0 {
+	test.isDownlinkFull = true
+	test.isFragmentLost = true
+	test.runRelays(5 * time.Second)
+	if len(test.takeMessages(wire.KindFragment)) > 0 {
 		t.Error("a validator with a full downlink is sent a second copy")
 	}
+	test.isDownlinkFull = false
+	test.reportFragment(4, wire.Digest{}, 0)
+	test.runRelays(tickInterval)
 	expected := test.sender.plan.getFragment(field.AsBytes(test.shards[4]), 1)
-	if actual := test.report(4, false); len(actual) != 1 || !bytes.Equal(actual[0].Body, expected) {
+	actual := test.takeMessages(wire.KindFragment)
+	if len(actual) != 1 || actual[0].to != 4 || !bytes.Equal(actual[0].Body, expected) {
 		t.Errorf("%d fragments are sent, expected only the missing one", len(actual))
 	}
 	for range 10 {
 		test.runRelays(time.Second)
-		if len(test.report(4, false)) > 0 {
+		test.reportFragment(4, wire.Digest{}, 0)
+		if len(test.takeMessages(wire.KindFragment)) > 0 {
 			t.Fatal("a fragment is sent directly twice")
 		}
 		test.takeMessages(wire.KindShardProbe)
 	}
-	if !test.sender.IsUseful(test) {
-		t.Error("the reports of one validator have ended the use of relays")
+	if shards := test.takeMessages(wire.KindShardDelivery); len(shards) != 1 || shards[0].to != 4 {
+		t.Errorf("%d whole shards are sent, expected that of the validator which has lost the fragment", len(shards))
 	}
 }
 
-// The relays keep just the rate that is expected of them, and the validators' downlinks are full.
-func TestRelaysAreGivenUpByTheDeadlineOrAfterTheTimeOfADirectDispersal(t *testing.T) {
-	for _, times := range []struct{ timeout, fallbackAt time.Duration }{
-		{10 * time.Second, 10 * time.Second}, {time.Hour, 43 * time.Second},
-	} {
-		test := startSender(times.timeout)
-		for test.Clock.Elapsed < times.fallbackAt {
-			if test.Clock.Elapsed < times.fallbackAt-3*time.Second && len(test.report(4, true)) > 0 {
-				t.Fatalf("%+v: the relays are given up after %v", times, test.Clock.Elapsed)
-			}
-			for _, message := range test.sent {
-				tickBytes := int(float64(test.sendRate) * tickInterval.Seconds())
-				message.RecordSent(tickBytes / (rateDivisor * windowPieceCount))
-			}
-			test.Clock.RunFor(tickInterval)
-		}
-		if len(test.report(4, true)) != 1 || len(test.takeMessages(wire.KindPiece)) > 0 || test.sender.IsUseful(test) {
-			t.Errorf("%+v: the gateway still relies on the relays", times)
-		}
+func TestCanceledBatchFreesTheLinkForItsReplacement(t *testing.T) {
+	test := startSender(time.Hour)
+	test.dispersers[0].Cancel()
+	test.startBatch(wire.Digest{1})
+	test.Clock.RunFor(tickInterval)
+	pieces := test.takeMessages(wire.KindPiece)
+	isOld := func(piece sentMessage) bool { return decodeHeader[protocol.Piece](piece).Batch != wire.Digest{1} }
+	if len(pieces) != windowPieceCount || slices.ContainsFunc(pieces, isOld) {
+		t.Errorf("%d pieces are queued, expected %d of the replacement alone", len(pieces), windowPieceCount)
 	}
 }
 
@@ -169,33 +191,26 @@ func TestLinkThatIsFasterThanApprovedUsesNoRelays(t *testing.T) {
 }
 
 // Validator 0 is faulty, and acknowledges the queued batch before it has got anything.
-func TestQueuedBatchGoesDirectlyOnceKValidatorsHaveLostTheirShards(t *testing.T) {
+func TestThirdBatchIsAnnouncedOnceAQuorumHasTheFirst(t *testing.T) {
 	test := startSender(time.Hour)
-	test.runRelays(3 * time.Second)
-	first, queued := wire.Digest{1}, wire.Digest{2}
-	test.startBatch(first)
-	test.startBatch(queued)
-	test.sender.HandleReply(0, &protocol.DeliveryReply{Subject: queued, Acknowledgement: &protocol.Acknowledgement{}})
-	for validator := range identity.ValidatorIndex(test.state.Layout.RowCount) {
-		for range 2 {
-			if !test.sender.IsUseful(test) {
-				t.Fatalf("the relays are given up before the last reply of validator %d", validator)
-			}
-			test.takeMessages(wire.KindShardDelivery)
-			test.Clock.RunFor(transfer.StallTimeout + tickInterval)
-			test.takeMessages(wire.KindShardDelivery)
-			test.sender.HandleReply(validator, &protocol.DeliveryReply{IsMissing: true})
-			if int(validator) == test.state.Layout.RowCount-1 {
-				break
-			}
+	acknowledge := func(validator identity.ValidatorIndex, batch wire.Digest) {
+		test.sender.HandleReply(validator,
+			&protocol.DeliveryReply{Subject: batch, Acknowledgement: &protocol.Acknowledgement{}})
+	}
+	requireAnnouncements := func(expected int) {
+		test.runRelays(4 * time.Second)
+		if actual := len(test.takeMessages(wire.KindShardDelivery)); actual != expected {
+			t.Errorf("%d announcements are sent, expected %d", actual, expected)
 		}
 	}
-	test.takeMessages(wire.KindShardDelivery)
-	test.Clock.RunFor(tickInterval)
-	shards := test.takeMessages(wire.KindShardDelivery)
-	if len(shards) != 6 || len(shards[0].Body) == 0 || test.sender.IsUseful(test) {
-		t.Errorf("%d messages are sent, expected the shards of the queued batch for 6 validators", len(shards))
+	test.startBatch(wire.Digest{1})
+	test.startBatch(wire.Digest{2})
+	acknowledge(0, wire.Digest{2})
+	requireAnnouncements(7)
+	for validator := range identity.ValidatorIndex(test.state.Committee.GetQuorum()) {
+		acknowledge(validator, wire.Digest{})
 	}
+	requireAnnouncements(7)
 	if slices.ContainsFunc(test.sent, func(message sentMessage) bool { return message.Kind == 0 }) {
 		t.Error("the validator that has acknowledged is sent an empty message")
 	}

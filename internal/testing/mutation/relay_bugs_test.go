@@ -6,12 +6,12 @@ var relayBugs = []bug{{
 	original: "!= partial.delivery.FragmentDigests[index]", replacement: "== wire.Digest([32]byte{})",
 	detectors: []string{"core/relay.TestWrongFragmentsNeverReachTheCustodian"},
 }, {
-	name: "relays are used past the deadline", file: "core/relay/sender.go",
-	original: " || sender.isDeadlineNear(sender.owner)", replacement: "",
-	detectors: []string{"core/relay.TestRelaysAreGivenUpByTheDeadlineOrAfterTheTimeOfADirectDispersal"},
+	name: "relays are used without spare time", file: "core/relay/sender.go",
+	original: "spareTime -= batch.computeDirectTime()", replacement: "spareTime -= batch.computeDirectTime() / 2",
+	detectors: []string{"core/relay.TestNoRelayDelaysABatchBeyondTheTimeoutOrADirectDispersal"},
 }, {
-	name: "missing fragments are not replaced", file: "core/relay/sender.go",
-	original: "if report.Missing.IsSet(index) {", replacement: "if index < 0 {",
+	name: "missing fragments are not replaced", file: "core/relay/relayed_batch.go",
+	original: "if isUrgent || !target.isDownlinkFull {", replacement: "if isUrgent {",
 	detectors: []string{"core/relay.TestOnlyMissingFragmentsAreSentDirectlyAndOnce"},
 }, {
 	name: "a relay has no budget", file: "core/relay/forwarder.go",

@@ -44,6 +44,21 @@ func TestSlowGatewaySendsEachPieceOnce(t *testing.T) {
 	requireCount(t, result, "repair responses", 0)
 }
 
+// The relays are busy with batches of their own at the deadline.
+func TestBatchAtTheDeadlineGoesThroughRelays(t *testing.T) {
+	t.Parallel()
+	schedule := newRelaySchedule()
+	for index := range schedule.Hospitals {
+		schedule.Hospitals[index].UploadLeads = []time.Duration{100 * time.Millisecond}
+	}
+	result := runSchedule(t, schedule)
+	requireCount(t, result, "receipts", 7)
+	// Until the phase is due, another batch may follow, so the first fragments go directly.
+	if actual, expected := result.Counts["relayed fragments"], (relayPieceCount-1)*5; actual < expected {
+		t.Errorf("%d fragments are relayed, expected at least %d", actual, expected)
+	}
+}
+
 func TestFaultyRelaysCostNoCredit(t *testing.T) {
 	t.Parallel()
 	setBehavior := func(kind scenario.ValidatorFaultKind) func(*simulation.Schedule, time.Duration) {
@@ -68,7 +83,7 @@ func TestFaultyRelaysCostNoCredit(t *testing.T) {
 			schedule.Hospitals[1].WorkstationCount = 0
 		},
 	} {
-		for _, lead := range []time.Duration{25 * time.Second, 4 * time.Second} {
+		for _, lead := range []time.Duration{25 * time.Second, 4 * time.Second, time.Second / 2} {
 			t.Run(fmt.Sprint(name, "/", lead), func(t *testing.T) {
 				t.Parallel()
 				schedule := newRelaySchedule()
