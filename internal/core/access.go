@@ -14,7 +14,8 @@ const MinBodyBytes = round.MaxUnloggedSnapshotBytes
 
 // Access says who may connect during one round. It is immutable.
 type Access struct {
-	// Peers holds the address of each other validator and, for a validator, "" for each light gateway.
+	// Peers holds the address of each other validator and, for a validator, "" for each light gateway. A member's
+	// gateway has "" for its standby, and that has the gateway's address.
 	Peers map[identity.PublicKey]string
 	// ReplacedKeys lists the replaced gateways of members, which are in Peers too.
 	ReplacedKeys []identity.PublicKey

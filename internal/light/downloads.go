@@ -9,13 +9,8 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
-
-// ownValidatorTimeout is how long a standby's own validator may make no progress while a client waits. A denial is
-// repeated within two stall timeouts.
-const ownValidatorTimeout = 3 * transfer.StallTimeout
 
 // requestRetention is for how long an artifact outlasts the last request for it in a ledger with tasks, where the
 // rounds of another study may be shorter than its download.
@@ -39,14 +34,15 @@ type downloads struct {
 	// when any has.
 	requested []wire.Digest
 	waitStart time.Time
-	// hasLeftOwnValidator is set once a standby asks other validators too, until nothing is missing.
-	hasLeftOwnValidator bool
+	local     localSource
+	// isLocal is set while local is the only source.
+	isLocal bool
 }
 
 func newDownloads(light *Node) *downloads {
 	created := &downloads{
-		light: light, sources: sourceOrder{light: light, prefersOwnValidator: true},
-		requestTimes: map[studyArtifact]time.Time{},
+		light: light, sources: sourceOrder{light: light}, requestTimes: map[studyArtifact]time.Time{},
+		local: localSource{light: light, server: artifact.NewServer(light.models.Cache)},
 	}
 	created.Downloader = artifact.NewDownloader(artifact.Config{
 		Host: light.Host, TimeoutFactor: light.TimeoutFactor, Holder: light.models, Logger: light.Logger,
@@ -54,9 +50,12 @@ func newDownloads(light *Node) *downloads {
 		ReportRejection: func(from identity.PublicKey, cause error) {
 			light.Logger.Debug("rejected an answer", "from", from, "cause", cause)
 			created.sources.demoteSource(from)
-			created.hasLeftOwnValidator = true
+			if from == created.local.getKey() {
+				created.local.recordFailure()
+			}
 		},
 	})
+	created.local.server.Downloads = created.Downloader
 	return created
 }
 
@@ -102,10 +101,11 @@ func (downloads *downloads) update(studies []*study, isComplete bool) {
 			plan.Lineages = append(plan.Lineages, lineage)
 		}
 	}
-	if len(plan.Digests) > 0 {
-		plan.Sources = downloads.listSources()
-	} else {
-		downloads.hasLeftOwnValidator = false
+	plan.Sources = downloads.listSources(plan.Digests)
+	standby, _, hasPeer := downloads.local.findMemberPeer()
+	plan.IsShared = hasPeer && !downloads.isLocal && light.peers.IsConnected(standby)
+	if isComplete && !slices.ContainsFunc(plan.Digests, downloads.isCurrentModel) {
+		downloads.local.heldRound = light.context.Domain.Round
 	}
 	downloads.Update(plan)
 	if len(downloads.requested) == 0 {
@@ -175,24 +175,36 @@ func (downloads *downloads) listRetained() (retained []wire.Digest) {
 	return retained
 }
 
-// listSources keeps a standby at its own validator while that makes progress or no client waits. The validator may
-// still be fetching the model, and a second download would share its link.
-func (downloads *downloads) listSources() []identity.PublicKey {
-	light := downloads.light
-	sources := downloads.sources.listSources()
-	own := downloads.sources.getHospitalKey()
-	limit := light.Host.Now().Add(-light.TimeoutFactor.Scale(ownValidatorTimeout))
-	if len(downloads.requested) > 0 && downloads.waitStart.Before(limit) && downloads.GetProgressTime().Before(limit) {
-		downloads.hasLeftOwnValidator = true
+// listSources returns the local source alone while that is selected, because a second download would share its link.
+func (downloads *downloads) listSources(missing []wire.Digest) (sources []identity.PublicKey) {
+	light, local := downloads.light, &downloads.local
+	var waitStart time.Time
+	if len(downloads.requested) > 0 {
+		waitStart = downloads.waitStart
 	}
 	// Only f+1 validators can say that an artifact is not retained.
-	isUnknown := slices.ContainsFunc(downloads.requested, func(digest wire.Digest) bool {
-		denial := downloads.FindDenial(digest, own)
-		return denial != nil && denial.IsUnknown && !downloads.isCurrentModel(digest)
-	})
-	if slices.Contains(sources, own) && !downloads.hasLeftOwnValidator && !isUnknown {
-		return []identity.PublicKey{own}
+	for _, digest := range downloads.requested {
+		denial := downloads.FindDenial(digest, local.getKey())
+		if denial != nil && denial.IsUnknown && !downloads.isCurrentModel(digest) {
+			local.hasFailed = true
+		}
 	}
-	artifact.SortByLinkRate(sources, light.context.Membership.Hospitals)
+	if isLocal := local.isSelected(missing, waitStart); isLocal != downloads.isLocal {
+		downloads.isLocal = isLocal
+		downloads.ForgetSources()
+	}
+	switch {
+	case len(missing) == 0:
+	case !downloads.isLocal:
+		sources = downloads.sources.listSources()
+		// A validator that has failed its standby would cost a second timeout, but may be the only holder.
+		if passCount, _ := downloads.GetProgress(missing[0]); local.hasFailed && passCount == 0 && len(sources) > 1 {
+			sources = slices.DeleteFunc(sources, func(key identity.PublicKey) bool { return key == local.getKey() })
+		}
+		artifact.SortByLinkRate(sources, light.context.Membership.Hospitals)
+	case !local.isBehind() || !light.getHospital().IsMember:
+		// A member's gateway would deny the aggregate of a round that it has yet to enter.
+		sources = []identity.PublicKey{local.getKey()}
+	}
 	return sources
 }

@@ -69,6 +69,8 @@ type Node struct {
 
 	access     *core.Access
 	validators []auditlog.EpochValidator
+	// memberPeer is the key of a member's other gateway in access, or zero.
+	memberPeer identity.PublicKey
 	heartbeats peers.Schedule
 	sessions   *session.Manager
 }
@@ -135,6 +137,7 @@ func (light *Node) update() {
 		light.downloads.update(light.studies.listStudies())
 	}
 	light.sendHeartbeats()
+	light.downloads.local.sendHeartbeat()
 	if light.ReportReadiness != nil {
 		light.ReportReadiness(light.IsReady())
 	}
@@ -245,6 +248,11 @@ func (light *Node) updateAccess() {
 		}
 		for _, validator := range validators {
 			light.access.AddPeer(validator.Key, validator.Address)
+		}
+		light.memberPeer = identity.PublicKey{}
+		key, address, isFound := light.downloads.local.findMemberPeer()
+		if isFound && light.access.AddPeer(key, address) {
+			light.memberPeer = key
 		}
 		light.SetAccess(light.access)
 	}

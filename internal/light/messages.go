@@ -31,6 +31,10 @@ func (light *Node) HandleMessage(from identity.PublicKey, message wire.Message) 
 }
 
 func (light *Node) routeMessage(from identity.PublicKey, message wire.Message) error {
+	if from == light.memberPeer {
+		light.downloads.local.handleMessage(from, message)
+		return nil
+	}
 	switch message.Kind {
 	case wire.KindDecline: // It is for the network.
 	case wire.KindPeerStatus:
@@ -120,12 +124,19 @@ func (light *Node) recordPeerStatus(from identity.PublicKey, status peers.Status
 
 // HandlePeerConnected sends the initial status to a validator that has just been connected.
 func (light *Node) HandlePeerConnected(key identity.PublicKey) {
+	if key == light.memberPeer {
+		light.downloads.local.sentAt = time.Time{}
+		light.updates.Request(0)
+		return
+	}
 	light.sendStatus(key, light.getPeerStatus())
 }
 
 // HandlePeerVersion records the protocol version with which a validator has answered a dial.
 func (light *Node) HandlePeerVersion(key identity.PublicKey, version int) {
-	light.history.peerVersions[key] = version
+	if key != light.memberPeer {
+		light.history.peerVersions[key] = version
+	}
 }
 
 func (light *Node) getPeerStatus() peers.Status {

@@ -11,8 +11,6 @@ import (
 // sourceOrder decides which validators a reader asks first.
 type sourceOrder struct {
 	light *Node
-	// prefersOwnValidator keeps a standby's own validator first, so that a model enters the hospital only once.
-	prefersOwnValidator bool
 	// demoted lists the validators that have answered late or falsely, the latest last.
 	demoted []identity.PublicKey
 }
@@ -44,18 +42,11 @@ func (order *sourceOrder) listSources() []identity.PublicKey {
 		}
 	}
 	slices.SortStableFunc(sources, func(left, right identity.PublicKey) int { return ranks[left] - ranks[right] })
-	if order.prefersOwnValidator {
-		return moveToFront(sources, own)
-	}
 	return sources
 }
 
 // getHospitalKey returns the key of a standby's own validator, or that of a member's first gateway.
-func (order *sourceOrder) getHospitalKey() identity.PublicKey {
-	context := order.light.context
-	self, _ := context.FindGateway(order.light.self)
-	return context.Membership.Hospitals[self.GetHospital()].Key
-}
+func (order *sourceOrder) getHospitalKey() identity.PublicKey { return order.light.getHospital().Key }
 
 func moveToFront(keys []identity.PublicKey, key identity.PublicKey) []identity.PublicKey {
 	index := slices.Index(keys, key)

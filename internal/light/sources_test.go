@@ -31,7 +31,7 @@ func newStandbyOrder(hospital, downCount int) *sourceOrder {
 	for _, key := range committee.Keys[downCount:] {
 		standby.peers.Record(key, peers.Status{Echo: peers.Echo{IsHeard: true}})
 	}
-	return &sourceOrder{light: standby, prefersOwnValidator: true}
+	return &sourceOrder{light: standby}
 }
 
 // fixedClock implements only the clock of host.Host.
@@ -39,9 +39,8 @@ type fixedClock struct{ host.Host }
 
 func (fixedClock) Now() time.Time { return time.Unix(1, 0) }
 
-func TestStandbyAsksItsOwnValidatorForEachModelFirst(t *testing.T) {
+func TestStandbyAsksItsOwnValidatorFirstAndDemotedOnesLast(t *testing.T) {
 	order := newStandbyOrder(30, 19)
-	order.demoteSource(identity.PublicKey{30, 1})
 	order.demoteSource(identity.PublicKey{40, 1})
 	if sources := order.listSources(); sources[0][0] != 30 || sources[40][0] != 40 {
 		t.Errorf("the first and last sources are %d and %d, expected 30 and 40", sources[0][0], sources[40][0])

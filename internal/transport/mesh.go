@@ -310,7 +310,7 @@ func (mesh *Mesh) startPeer(key identity.PublicKey, address string, share rateli
 	}
 	for _, link := range started.links {
 		mesh.goroutines.Go(func() { link.run(ctx) })
-		if mesh.config.IsDialOnly {
+		if mesh.config.IsDialOnly && address != "" {
 			mesh.goroutines.Go(func() { link.keepReverse(ctx) })
 		}
 	}

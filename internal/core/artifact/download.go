@@ -205,7 +205,14 @@ func (download *download) endPass(plan *Plan) (isChanged bool) {
 	if download.isPassEnded {
 		return false
 	}
-	if len(download.denials) > max(len(plan.Sources)-plan.Threshold, 0) {
+	denialCount := 0
+	for _, denial := range download.denials {
+		// The only source is the hospital's other gateway, which another route would not relieve.
+		if !denial.IsArriving || len(plan.Sources) > 1 {
+			denialCount++
+		}
+	}
+	if denialCount > max(len(plan.Sources)-plan.Threshold, 0) {
 		download.deniedPassCount++
 	}
 	download.passCount++

@@ -60,6 +60,8 @@ type Plan struct {
 	// Sources is in order of preference, and any Threshold of them include an honest one.
 	Sources   []identity.PublicKey
 	Threshold int
+	// IsShared keeps each finished download for a moment, for the Server of the hospital's other gateway.
+	IsShared bool
 }
 
 // Downloader gets the artifacts that a validator or a light gateway lacks, by the way that takes the fewest bytes.
@@ -81,6 +83,9 @@ type Downloader struct {
 	lastSource identity.PublicKey
 	// progressAt is when a source last delivered, or stated that the artifact is arriving at it.
 	progressAt, retryAt time.Time
+	// receivedBytes is the size in which all verified pieces have traveled.
+	receivedBytes int
+	finished      finishedDownload
 }
 
 // NewDownloader returns a downloader that does nothing before Update.
@@ -113,6 +118,7 @@ func (downloader *Downloader) Update(plan Plan) {
 		plan.Sources = slices.Concat(plan.Sources[index:index+1], plan.Sources[:index], plan.Sources[index+1:])
 	}
 	downloader.plan = plan
+	downloader.expireFinished()
 	needed := downloader.listDownloads()
 	downloader.needed = needed
 	if len(needed) == 0 {
@@ -144,6 +150,18 @@ func (downloader *Downloader) Update(plan Plan) {
 	}
 	current.sentCount += downloader.fetcher.Update(items...)
 	downloader.updatePass(current, currentItems)
+}
+
+// ForgetSources is called before an Update with other sources, to which the denials of the former ones do not apply.
+func (downloader *Downloader) ForgetSources() {
+	for _, download := range downloader.downloads {
+		download.beginPass()
+		clear(download.denials)
+		download.passCount = 0
+		download.deniedPassCount = 0
+		download.sentCount = 0
+	}
+	downloader.fetcher.Update()
 }
 
 // listDownloads returns a download for each artifact that must come from a peer, most urgent first.
@@ -225,6 +243,7 @@ func (downloader *Downloader) HandleAnswer(from identity.PublicKey, answer *Answ
 			assembly.isReceived[request.Number] = true
 			assembly.receivedBytes += end - start
 			assembly.packedBytes += len(body)
+			downloader.receivedBytes += len(body)
 			downloader.hashPieces(download)
 		})
 	}
@@ -292,6 +311,10 @@ func (downloader *Downloader) checkOnlyPiece(download *download, from identity.P
 		return checkDigest(len(content), wire.HashBytes(content), request.Digest)
 	}, func() {
 		downloader.lastSource = from
+		downloader.recordFinished(download, &assembly{
+			pieceIndex: &pieceIndex{sizeBytes: sizeBytes}, isReceived: []bool{true},
+			getContent: func() []byte { return content },
+		})
 		downloader.storeArtifact(request.Digest, content, request.IsPacked)
 	})
 }
@@ -325,6 +348,7 @@ func (downloader *Downloader) hashPieces(download *download) {
 			downloader.RequestUpdate(0)
 			err := checkDigest(end, wire.Digest(assembly.hasher.Sum(nil)), download.request.Digest)
 			if err == nil {
+				downloader.recordFinished(download, assembly)
 				downloader.storeArtifact(download.request.Digest, assembly.getContent(), download.request.IsPacked)
 				return
 			}

@@ -56,3 +56,6 @@ func (downloader *Downloader) FindDenial(digest wire.Digest, source identity.Pub
 
 // GetProgressTime returns when a source last delivered, or stated that it is about to have the requested artifact.
 func (downloader *Downloader) GetProgressTime() time.Time { return downloader.progressAt }
+
+// GetReceivedBytes returns the size in which all verified pieces so far have traveled.
+func (downloader *Downloader) GetReceivedBytes() int { return downloader.receivedBytes }

@@ -12,6 +12,9 @@ import (
 // Server answers the requests of validators and light gateways. It reads each piece from the disk, so that no download
 // keeps a whole artifact in memory.
 type Server struct {
+	// Downloads, if not nil, supplies the pieces of artifacts that the cache lacks.
+	Downloads *Downloader
+
 	cache *Cache
 	// latest holds the last request of each peer for which an answer is being built. A peer awaits only that one.
 	latest map[identity.PublicKey]Request
@@ -47,6 +50,10 @@ func (server *Server) Serve(from identity.PublicKey, request Request) {
 			return
 		}
 		answer := Answer{Request: request, SizeBytes: sizeBytes}
+		if body == nil && server.Downloads != nil {
+			answer.IsArriving = server.Downloads.isArriving(request.Digest)
+			answer.IsUnknown = !answer.IsArriving
+		}
 		message := wire.NewMessage(wire.KindArtifact, answer).WithBody(body)
 		server.cache.host.Send(from, message.WithScannedBytes(server.countScannedBytes(request)))
 	})
@@ -69,6 +76,10 @@ func (server *Server) countScannedBytes(request Request) int {
 func (server *Server) buildAnswer(request Request, send func(sizeBytes int, body []byte)) {
 	cache := server.cache
 	key := request.getIndexRequest()
+	if assembly := server.Downloads.findAssembly(key); assembly != nil {
+		server.answerFromAssembly(assembly, request, send)
+		return
+	}
 	index := server.indexes[key]
 	if index == nil && cache.Has(request.Digest) {
 		index = server.buildIndex(key)

@@ -11,7 +11,8 @@ import (
 )
 
 // LimitDownlink passes the messages of kind for receivers through one queue with bytesPerSecond, which it returns. It
-// replaces Intercept and CountReceivedBytes. Each queued message shows progress, as if the link interleaved them.
+// replaces Intercept and CountReceivedBytes. Each queued message shows progress, as if the link interleaved them. The
+// messages between the receivers use their local network.
 func (cluster *Cluster) LimitDownlink(kind wire.Kind, bytesPerSecond int, receivers ...*Validator) *ratednet.Queue {
 	type transfer struct {
 		from              identity.PublicKey
@@ -24,7 +25,9 @@ func (cluster *Cluster) LimitDownlink(kind wire.Kind, bytesPerSecond int, receiv
 		receiver.LinkRates.Receive = host.Rate(bytesPerSecond)
 	}
 	cluster.Intercept = func(envelope *Envelope) {
-		if envelope.Message.Kind == kind && slices.Contains(receivers, cluster.Validators[envelope.To]) {
+		isInbound := slices.Contains(receivers, cluster.Validators[envelope.To]) &&
+			!slices.Contains(receivers, cluster.Validators[envelope.From])
+		if envelope.Message.Kind == kind && isInbound {
 			_, end := queue.EnqueueBytes(cluster.Elapsed, len(envelope.Message.Body))
 			envelope.Delay += end - cluster.Elapsed
 			transfers = append(transfers, transfer{
