@@ -224,6 +224,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [An idle standby never got a model that its validator withheld](bug-idle-standby-never-gets-a-withheld-model.md) | |
 | [The auditor accepted a forged cohort beside a later decision](bug-forged-cohort-beside-a-later-decision.md) | |
 | [The benchmark's report misstated the tail](bug-benchmark-report-misstated-the-tail.md) | |
 | [After a long round, the longer study takes the shorter one's turns](bug-longer-study-takes-the-slot-after-a-long-round.md) | |
