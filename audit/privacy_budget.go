@@ -43,6 +43,7 @@ func (study *studyState) chargeRound(result *auditlog.RoundResult) error {
 	} else if mayHaveReleased(result) {
 		accountant.UncoveredReleaseCount++
 	}
+	accountant.SpentRho += result.LostRho
 	if result.Budget != nil && (!isAborted || result.Budget.SpentRho != accountant.SpentRho) {
 		accountant.SpentRho += settings.RoundRho
 		if settings.IsDifferential() && accountant.SpentRho > settings.MaxRho {
@@ -51,6 +52,16 @@ func (study *studyState) chargeRound(result *auditlog.RoundResult) error {
 		}
 	}
 	return study.checkBudget(result.Round, result.Budget, "ends")
+}
+
+// checkLostRho admits a charge for lost releases only in a round with noise that ends before its roster.
+func (state *ledgerState) checkLostRho(result *auditlog.RoundResult) error {
+	if result.LostRho != 0 && (result.LostRho > differential.MaxRho || result.Budget == nil ||
+		result.Outcome != auditlog.OutcomeAborted || state.RosterCount > 0) {
+		return fmt.Errorf("round %d has lost_rho=%v, expected at most %v, and only with privacy=differential and "+
+			"without a roster", result.Round, result.LostRho, differential.MaxRho)
+	}
+	return nil
 }
 
 // PrivacyReport states the differential privacy of all releases with noise together.

@@ -57,6 +57,31 @@ func writeBudgetLog(rounds []budgetRound) *testLog {
 	return log
 }
 
+func TestEpsilonIncludesTheReleasesThatARestoreHasLost(t *testing.T) {
+	const roundRho = 15_278_297
+	verify := func(hasRoster bool, lostRho differential.Decimal) (*Report, error) {
+		log := writeBudgetLog([]budgetRound{{auditlog.OutcomePublished, 0, 1, 2}})
+		if hasRoster {
+			log.appendEntry(auditlog.Roster{Header: log.newHeader(auditlog.TypeRoster), WorkstationCount: 3})
+		}
+		log.appendEntry(auditlog.RoundResult{
+			DropoutCount: map[bool]int{true: 3}[hasRoster],
+			Header:       log.newHeader(auditlog.TypeRoundResult), Outcome: auditlog.OutcomeAborted, LostRho: lostRho,
+			Budget: log.genesis.parsed.Membership.Settings.GetBudget(2 * roundRho),
+		})
+		return Verify(t.Context(), log.genesis, log.writeDirectory(t))
+	}
+	report, err := verify(false, roundRho)
+	requireSuccess(t, err)
+	if report.Privacy.Epsilon != 1 {
+		t.Errorf("epsilon is %v, expected 1", report.Privacy.Epsilon)
+	}
+	_, err = verify(false, roundRho/2)
+	requireError(t, err, ErrTampered, "spent_rho")
+	_, err = verify(true, roundRho)
+	requireError(t, err, ErrTampered, "lost_rho")
+}
+
 func TestEpsilonIsRecomputedFromTheLog(t *testing.T) {
 	const published, failed, aborted = auditlog.OutcomePublished, auditlog.OutcomeFailed, auditlog.OutcomeAborted
 	log := writeBudgetLog([]budgetRound{{failed, 0, 1, 2}, {aborted, 1, 1, 2}, {aborted, 1, 2, 2}})

@@ -157,8 +157,8 @@ func (state *ledgerState) openStudyRound(opening *auditlog.RoundOpen) error {
 
 func (state *ledgerState) endStudyRound(result *auditlog.RoundResult) error {
 	study := state.getRoundStudy()
-	err := cmp.Or(state.checkRoundStudy(result.RoundStudy), study.chargeRound(result), state.checkRelease(result),
-		state.checkModel(result.ModelDigest, result.IsModelApplied))
+	err := cmp.Or(state.checkRoundStudy(result.RoundStudy), state.checkLostRho(result), study.chargeRound(result),
+		state.checkRelease(result), state.checkModel(result.ModelDigest, result.IsModelApplied))
 	study.LastRound = result.Round
 	return err
 }

@@ -17,20 +17,24 @@ A proposal of more `rounds` divides what the workstation with the least has left
 
 **Cost.** One number in the snapshot for each workstation that has paid for an abort, until its study ends. More noise in those 16 rounds while hospitals are absent.
 
-**Still open.** An upload that is masked but not credited costs its agent a round too. The ledger sees the same as after a failed trainer, which costs nothing, and an exhausted agent
-is silent like one that is off. Only a new, signed report of the agents could tell these apart. Aborts before the upgrade are not counted either.
-A model's trial found that the upgrade's own abort was not, which it now is (`round.TestUpgradeChargesTheUploadsOfTheRoundThatItAborts`).
+**Uploads without a credit** need [the agents' reports](bug-ledger-missed-the-agents-budgets.md).
+A model's trial found that the upgrade's own abort was not counted, which it now is (`round.TestUpgradeChargesTheUploadsOfTheRoundThatItAborts`).
 
-## An abort still ends a query with noise
+## An abort after an upload ends a query with noise
 
-Its budget pays for one upload. A second attempt needs a refund or a reserve, and neither is possible within the promises:
+A second reading of the argument below found one case that it does not cover: a round that aborts before any upload has cost nothing. That query now runs again
+(`round.TestAbortEndsAQueryWithNoiseOnlyIfAWorkstationHasPaid`). It ends at a credited upload, or once a workstation reports an uncredited one.
 
-- After a release, a quorum can return to copies from before the close, and certify an abort of the same round. An agent that was cut off sees the same messages as after a true abort.
-  If it uploads again, two releases have had one charge, which the guarantees exclude unless its own disk is restored too.
-- Sending the same noisy update again does not help. Two releases with different survivors differ by a few workstations' updates, with only their shares of the noise.
-- A reserve for a second attempt makes each answer's noise 1.41 times the documented one.
+Otherwise no second attempt fits three promises together: the stated epsilon even if a quorum returns to backups, the documented noise, and a release despite dropouts.
 
-So the query ends, and now says why. It takes its roster only [once its agents are running](bug-query-omits-or-awaits-a-hospital.md), which leaves a failure between check-in and upload.
+1. After a release, a quorum can return to copies from before the close, and certify an abort of the same round. An agent that was cut off sees the same messages as after a true abort.
+   Whatever it sends in a second attempt, there is therefore a history in which both attempts are released.
+2. Each release has the documented noise, which costs the whole `max_rho`. Let c be the correlation of a workstation's noise in its two uploads.
+3. If c < 1, the mean of two releases with the same survivors has (1 + c)/2 of the variance, and costs 2/(1 + c) times `max_rho`.
+4. If c = 1, take releases whose survivors differ by one workstation, which a release despite dropouts allows. Their difference is its update with only its own share of the noise.
+
+Giving up one promise is possible: a reserve for a second attempt makes each answer's noise 1.41 times the documented one.
+So the query ends, and says why. It takes its roster only [once its agents are running](bug-query-omits-or-awaits-a-hospital.md), which leaves a failure between check-in and upload.
 
 **Tests.** `round.TestStudyPausesOnceTooFewWorkstationsCanPay`, `round.TestAbortsPauseNoStudyThatCanStillRelease`, `round.TestRoundsWithMoreNoiseAllowForDropoutsBesideAnAbsentHospital`.
-`agent.TestTrainingPausesOnceAnAbortedRoundHasSpentTheAgentsBudgets` replaces a test that asserted the endless aborts. `round.TestUncreditedUploadsPauseAStudy` expects the open case.
+`agent.TestTrainingPausesOnceAnAbortedRoundHasSpentTheAgentsBudgets` replaces a test that asserted the endless aborts.

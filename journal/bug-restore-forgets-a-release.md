@@ -15,8 +15,4 @@ Such a round needs every listed workstation, so one that remembers suffices.
 
 **Tests.** `workstation.TestLostExactQueryAdmitsNoOtherCohort`, `workstation.TestLostReleaseOfACohortAdmitsNoOtherWeight`.
 
-## The ledger's epsilon cannot be corrected
-
-Take one history in which k releases follow a backup and are lost, and one in which nothing follows it. After the restore both have the same log and the same validators' data,
-so neither the ledger nor `audit` can print another figure for the first. Only the agents differ. Reports in their check-ins could raise the figure to the (t+1)-th largest, but
-not to the true one: the agents that have spent the most stop checking in, and their totals include aborted uploads. That was not built. `workstation status` has the true figure, and the agents enforce the limit.
+The ledger's epsilon follows from [the agents' reports](bug-ledger-missed-the-agents-budgets.md).

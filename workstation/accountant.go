@@ -1,6 +1,9 @@
 package workstation
 
 import (
+	"context"
+	"errors"
+
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/differential"
 )
@@ -61,4 +64,15 @@ func (task *Task) GetPrivacyBudget() *PrivacyBudget {
 		MaxEpsilon:          differential.FormatEpsilon(budget.MaxRho, delta),
 		RemainingRoundCount: budget.CountRemainingRounds(),
 	}
+}
+
+// ReportSpentBudget tells the ledger if CheckPrivacy refuses the round because the study's budget is spent at this
+// workstation, but not on the ledger. Once too few can pay, the study then pauses instead of aborting each round.
+// After any other refusal it sends nothing.
+func (round *Round) ReportSpentBudget(ctx context.Context) error {
+	if !errors.Is(round.privacyRefusal, submission.ErrNoBudget) || !round.participation.IsReportOnly() ||
+		round.opening.IsHalted || round.opening.IsPaused || !round.WasCheckInOpen() {
+		return nil
+	}
+	return round.submitCheckIn(ctx, 1)
 }

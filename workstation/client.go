@@ -321,6 +321,7 @@ func (client *Client) enterRound(
 		if err != nil {
 			return nil, err
 		}
+		participation.SetBudgetReport(client.privacy.accountant.GetReport(opening))
 		client.studyID.Store(uint32(opening.GetStudyID()))
 		client.latestModelDigest = opening.Model
 		client.round = &Round{

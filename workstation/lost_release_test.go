@@ -6,7 +6,9 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // releaseAndRestart masks an update for an opening after edit, and returns the accounting of the next process.
@@ -42,6 +44,30 @@ func TestLostExactQueryAdmitsNoOtherCohort(t *testing.T) {
 				t.Errorf("%s: the same cohort has error %v and a subset %v", outcome, sameErr, subsetErr)
 			}
 		})
+	}
+}
+
+func TestRestartedWorkstationReportsItsVerifiedRelease(t *testing.T) {
+	const roundRho = differential.One / 10
+	opening := &submission.Opening{}
+	opening.Settings = membership.Settings{
+		Privacy: membership.PrivacyDifferential, PrivacyUnit: differential.Patient,
+		RoundRho: roundRho, MaxRho: 9 * roundRho,
+	}
+	var config Accounting
+	config.Save = func(state []byte) error {
+		config.State = state
+		return nil
+	}
+	accountant := requireValue(newAccountant(config))
+	opening.SpentRho = 2 * roundRho
+	requireValue(0, accountant.ChargeRound(opening)) // This round aborts.
+	requireValue(0, accountant.ChargeRound(opening))
+	requireValue(0, accountant.RecordRelease(opening, 1))
+	opening.SpentRho = 0
+	expected := protocol.BudgetReport{SpentRho: 4 * roundRho, ReleasedRho: 3 * roundRho}
+	if report := requireValue(newAccountant(config)).GetReport(opening); report == nil || *report != expected {
+		t.Errorf("the report is %+v, expected %+v", report, expected)
 	}
 }
 

@@ -122,6 +122,10 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 	if err := round.checkEligibility(); err != nil {
 		return newOutcomeError(OutcomeRefused, round.GetNumber(), err)
 	}
+	return round.submitCheckIn(ctx, sampleCount)
+}
+
+func (round *Round) submitCheckIn(ctx context.Context, sampleCount uint32) error {
 	request, err := round.participation.MakeCheckIn(rand.Reader, sampleCount)
 	if round.hasMaskedUpdate() {
 		return err // The roster holds the check-in.

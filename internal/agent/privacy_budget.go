@@ -83,3 +83,10 @@ func (work *participation) recordBudget() {
 			"max_epsilon", budget.MaxEpsilon, "delta", budget.Delta, "remaining_rounds", budget.RemainingRoundCount)
 	}
 }
+
+// reportSpentBudget follows the refusal of a round. The next round repeats a report that fails.
+func (work *participation) reportSpentBudget() {
+	if err := work.round.ReportSpentBudget(work.roundContext); err != nil {
+		work.logger.Debug("the spent privacy budget is not reported", "round", work.record.Round, "error", err)
+	}
+}

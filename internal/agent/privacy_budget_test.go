@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -40,6 +41,40 @@ func TestTrainingPausesOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) 
 		}
 		cluster.waitForLog(hospitalCount-1, "training is paused until a quorum approves")
 	})
+}
+
+// Each agent starts with the record of uploads that the ledger lacks: without a credit, or lost in a quorum's restore.
+func TestLedgerFollowsTheAgentsBudgets(t *testing.T) {
+	for name, test := range map[string]struct{ spentRho, releasedRho, expectedRho differential.Decimal }{
+		"uncredited uploads":     {3, 0, 0},
+		"all releases are lost":  {3, 3, 3},
+		"some releases are lost": {2, 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				const roundRho = differential.One / 100
+				cluster := newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+					settings.Privacy, settings.PrivacyUnit = membership.PrivacyDifferential, differential.Workstation
+					settings.ClipNorm, settings.NormLimit, settings.NoiseSurvivorFraction = 1, 0, differential.One/2
+					settings.RoundRho, settings.MaxRho = roundRho, 3*roundRho
+				})
+				state := fmt.Sprintf(`{"studies":{"default":{"privacy_unit":"workstation","spent_rho":"%v",`+
+					`"released_rho":"%v"}},"total_rho":"%[1]v"}`, test.spentRho*roundRho, test.releasedRho*roundRho)
+				for index := range hospitalCount {
+					path := cluster.getDirectory(index).getAccountantPath()
+					requireNoError(t, os.WriteFile(path, wire.AddChecksum([]byte(state)), 0o600))
+					cluster.startAgent(index)
+					cluster.startTrainer(index)
+				}
+				cluster.waitForLog(0, "training is paused until a quorum approves")
+				overview, err := cluster.newOperator(0).GetOverview(t.Context())
+				requireNoError(t, err)
+				if actual := overview.SpentRho; actual != test.expectedRho*roundRho {
+					t.Errorf("the ledger has spent_rho=%v, expected %v", actual, test.expectedRho*roundRho)
+				}
+			})
+		})
+	}
 }
 
 func TestRefreshedBudgetHasTheChargesThatNoRecordStates(t *testing.T) {

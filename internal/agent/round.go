@@ -210,6 +210,7 @@ func (work *participation) contribute() error {
 	work.restoreHeldCheckIn()
 	switch refusal := work.checkTask(work.round.Task); {
 	case refusal != nil:
+		work.reportSpentBudget()
 		return work.newFailure(workstation.OutcomeRefused, refusal.Error())
 	case work.round.IsHalted():
 		// The task outlasts the halt, and so does a result that was trained in advance.

@@ -179,6 +179,9 @@ type RoundResult struct {
 	OptimizerStateDigest wire.Digest `json:"optimizer_state_digest,omitzero"`
 	// Evaluation is nil unless the round has published a metric.
 	Evaluation *Evaluation `json:"evaluation,omitempty"`
+	// LostRho is the cost of releases that a quorum's restore has lost, and f+1 hospitals' workstations have verified.
+	// Budget includes it. Such a round has no roster.
+	LostRho differential.Decimal `json:"lost_rho,omitzero"`
 	// Budget is RoundOpen.Budget after the round, which is charged unless it cannot have released anything.
 	Budget *differential.Budget `json:"privacy_budget,omitempty"`
 	RoundStudy

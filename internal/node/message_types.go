@@ -24,7 +24,7 @@ func listMessageTypes() wire.MessageTypes {
 	// scalar holds a header without arrays, of which the largest is a checkpoint that the most validators have signed.
 	scalar := wire.Limits{MaxBytes: 64 << 10, MaxItemCount: 64}
 	// group and batch hold 1,024 members, with the most validators and two mask layers.
-	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 10 << 10}
+	group := wire.Limits{MaxBytes: 8 << 20, MaxItemCount: 13 << 10}
 	batch := wire.Limits{MaxBytes: 14 << 20, MaxItemCount: 13 << 10}
 	digests := wire.Limits{MaxBytes: scalar.MaxBytes, MaxItemCount: scalar.MaxItemCount + protocol.MaxStripeCount}
 	excerpt := wire.Limits{MaxBytes: 3 << 20, MaxItemCount: 17 << 10}

@@ -71,6 +71,7 @@ func TestLargestHonestMessagesAreWithinTheLimits(t *testing.T) {
 	commitments := make([]byte, scheme.GetCommitmentsLength())
 	proof := merkle.BuildTree(make([]wire.Digest, validatorCount)).ProveLeaf(0)
 	group := protocol.CheckInGroup{CheckIns: repeatValue(protocol.CheckIn{Commitments: commitments}, groupSize)}
+	group.BudgetReports = repeatValue(&protocol.BudgetReport{SpentRho: 1 << 62, ReleasedRho: 1 << 62}, groupSize)
 	fingerprint := make([]byte, 4*dispersal.NewLayout(1, validatorCount).GetFingerprintLength())
 	manifest := protocol.BatchManifest{
 		Commitment:        protocol.BatchCommitment{Members: make([]protocol.BatchMember, memberCount)},

@@ -41,6 +41,8 @@ type CheckInGroup struct {
 	Gateway  identity.GatewayIndex
 	Hospital identity.HospitalIndex
 	CheckIns []CheckIn
+	// BudgetReports is parallel to the first CheckIns, with nil for each that has none.
+	BudgetReports []*BudgetReport `cbor:",omitempty"`
 }
 
 // ComputeDigest returns the subject of the group's acknowledgements.

@@ -25,7 +25,8 @@ const (
 	// It also waits for a round of Study, unless Round is 0, IsAnyStudy is set, or the study has ended or has a task
 	// after Round. In a round of another study, Opening is the public one.
 	GetOpening Operation = 1 + iota
-	// SubmitCheckIn carries CheckIn and Ciphertexts. It waits until the check-in is finalized; the response is empty.
+	// SubmitCheckIn carries CheckIn, Ciphertexts and an optional BudgetReport. It waits until the check-in is
+	// finalized; the response is empty.
 	SubmitCheckIn
 	// GetRoster waits for the roster of Round: Roster, Proof and Remaining.
 	GetRoster
@@ -111,6 +112,7 @@ type Request struct {
 	End              int64              `cbor:",omitempty"`
 	CheckIn          *CheckIn           `cbor:",omitempty"`
 	Ciphertexts      [][]byte           `cbor:",omitempty"`
+	BudgetReport     *BudgetReport      `cbor:",omitempty"`
 	Countersignature *Countersignature  `cbor:",omitempty"`
 	Action           *governance.Action `cbor:",omitempty"`
 	Payload          *Payload           `cbor:",omitempty"`

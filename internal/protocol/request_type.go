@@ -78,7 +78,7 @@ func listOpeningArguments(request *Request) []any {
 func listRange(request *Request) []any { return []any{&request.Start, &request.End} }
 
 func listCheckIn(request *Request) []any {
-	return []any{&request.Round, &request.CheckIn, &request.Ciphertexts}
+	return []any{&request.Round, &request.CheckIn, &request.Ciphertexts, &request.BudgetReport}
 }
 
 func listCountersignature(request *Request) []any {

@@ -136,6 +136,7 @@ func (state *State) endRound(result auditlog.RoundResult) {
 	if state.Roster != nil {
 		result.DropoutCount = len(state.Roster.Members) - state.CountCredits()
 	}
+	result.LostRho = state.computeLostRho()
 	state.Result = &result
 	result.Budget = state.GetBudget()
 	state.ResultIndex = state.appendEntry(result)

@@ -101,6 +101,9 @@ func (state *State) GetBudget() *differential.Budget {
 	if state.Phase == protocol.PhaseRecovery || state.Result != nil && mayHaveReleased(state.Result) {
 		spentRho += state.Study.Settings.RoundRho
 	}
+	if state.Result != nil {
+		spentRho += state.Result.LostRho
+	}
 	return state.Study.Settings.GetBudget(spentRho)
 }
 

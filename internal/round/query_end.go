@@ -7,8 +7,11 @@ import (
 	"tavora.example/fedledger/internal/membership"
 )
 
-const reasonOfAbortedQuery = "its round aborted after the roster, and a workstation that has uploaded has no budget " +
-	"for another"
+const (
+	reasonOfAbortedQuery = "its round aborted after the roster, and a workstation that has uploaded has no budget " +
+		"for another"
+	reasonOfLostQuery = "its workstations have spent their budget on a round that the ledger has lost"
+)
 
 // mayEndQuery reports whether study is a query that the upgrade, or the release of another, may have left no answer.
 func (state *State) mayEndQuery(next *Snapshot, study *membership.Study) bool {
@@ -19,7 +22,6 @@ func (state *State) mayEndQuery(next *Snapshot, study *membership.Study) bool {
 // findEndReason returns Study.EndReason for the study of view after the ended round, or "" if it goes on.
 func (state *State) findEndReason(next *Snapshot, view StudyView) string {
 	members := view.Membership
-	hadRoster := members.GetID() == state.Study.GetID() && state.Roster != nil
 	hasTimedOut := view.JoinDue == DueTime{}
 	switch err := members.Settings.CheckQueryNoise(); {
 	case members.GetQuery() == nil || members.IsEnded || members.HasReleased || next.IsBeforeProtocol6():
@@ -28,7 +30,9 @@ func (state *State) findEndReason(next *Snapshot, view StudyView) string {
 		return err.Error()
 	case !members.Settings.IsDifferential():
 		return findExactQueryObstacle(members, hasTimedOut)
-	case hadRoster:
+	case view.SpentRho > 0:
+		return reasonOfLostQuery
+	case view.AbortedRho > 0 && len(view.PrepaidRhos) > 0:
 		return reasonOfAbortedQuery
 	}
 	return findNoisyQueryObstacle(members, hasTimedOut)

@@ -44,6 +44,7 @@ func (state *State) admitCheckIns(certificate *protocol.CheckInCertificate) {
 			protocol.CountAcceptances(certificate.Acknowledgements, position) >= state.Committee.GetQuorum() {
 			state.CheckIns[checkIn.Workstation] = checkIn
 			state.completedCounts[state.getHospital(checkIn.Workstation)]++
+			state.recordBudgetReport(checkIn.Workstation, group.GetBudgetReport(position))
 			admitted = append(admitted, checkIn)
 		}
 	}
@@ -65,7 +66,8 @@ func (state *State) isExcluded(hospital string) bool {
 
 func (state *State) removeExcludedCheckIns() {
 	for workstation := range state.CheckIns {
-		if state.isExcluded(state.Membership.Workstations[workstation].Hospital) {
+		if state.isExcluded(state.Membership.Workstations[workstation].Hospital) ||
+			state.hasReportedNoBudget(workstation) {
 			delete(state.CheckIns, workstation)
 			state.completedCounts[state.Directory.GetEligibleHospital(workstation)]--
 		}
@@ -81,6 +83,14 @@ func (state *State) sealRoster() {
 	}
 	if len(state.CheckIns) == 0 && state.Governance.IsChangeWaiting() {
 		state.abortRound(ErrEndedForChange)
+		return
+	}
+	if state.computeLostRho() > 0 {
+		state.abortRound(errLostReleases)
+		return
+	}
+	if err := state.checkQueryBudgets(); err != nil {
+		state.abortRound(err)
 		return
 	}
 	state.removeExcludedCheckIns()

@@ -53,6 +53,8 @@ type State struct {
 	UnixMillis int64
 	// CheckIns holds the admitted check-ins by workstation ID.
 	CheckIns map[uint32]*protocol.CheckIn
+	// budgetReports holds the valid reports of the admitted check-ins by workstation ID.
+	budgetReports map[uint32]*protocol.BudgetReport
 	// Roster is nil during PhaseCheckIn.
 	Roster *Roster
 	// Batches lists the accepted batches in ledger order.
@@ -158,6 +160,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		Frontier:         snapshot.Frontier.Clone(),
 		UnixMillis:       snapshot.UnixMillis,
 		CheckIns:         map[uint32]*protocol.CheckIn{},
+		budgetReports:    map[uint32]*protocol.BudgetReport{},
 		RecoveryMessages: make([][]byte, members.CountValidators()),
 		Governance:       governance.NewExecutor(snapshot.Domain.Round, snapshot.Governance, &snapshot.Membership),
 		evaluation:       view.Evaluation,

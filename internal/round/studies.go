@@ -104,8 +104,8 @@ func (state *State) updateStudyRecord(next *Snapshot, view StudyView) {
 		study.IsEnded = true
 	}
 	hadRoster := study.GetID() == state.Study.GetID() && state.Roster != nil
-	if hadRoster && study.GetQuery() != nil && study.Settings.IsDifferential() {
-		// Even after an abort, the workstations that have uploaded have no budget for another round.
+	if hadRoster && study.GetQuery() != nil && study.Settings.IsDifferential() && state.Snapshot.IsBeforeProtocol6() {
+		// From protocol 6 on, findEndReason ends the query only if a workstation has paid for the round.
 		study.IsEnded = true
 	}
 	if hadRoster && state.Result.IsSkipped() && !state.Roster.HasTwoLayers() {

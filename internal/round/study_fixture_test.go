@@ -32,10 +32,12 @@ type values = map[string]string
 type studyLedger struct {
 	t failer
 	*round.State
-	keys       map[string]*identity.PrivateKey
-	unixMillis int64
-	nonceCount int
-	entries    [][]byte
+	keys map[string]*identity.PrivateKey
+	// budgetReports accompany the check-ins, by workstation ID.
+	budgetReports map[uint32]*protocol.BudgetReport
+	unixMillis    int64
+	nonceCount    int
+	entries       [][]byte
 	// result is that of the last round that has ended.
 	result *auditlog.RoundResult
 	// reportLevels, if not nil, returns what a gateway states in a batch.
@@ -361,12 +363,10 @@ func (ledger *studyLedger) checkIn(getSampleCount func(workstation *membership.W
 			Commitments: make([]byte, ledger.Scheme.GetCommitmentsLength()),
 		}
 		if checkIn.SampleCount != 0 {
-			ledger.execute(ledger.newPayload(0, protocol.PayloadCheckIns, protocol.CheckInCertificate{
-				Group: protocol.CheckInGroup{
-					Hospital: identity.HospitalIndex(hospital), CheckIns: []protocol.CheckIn{checkIn},
-				},
-				Acknowledgements: acknowledgements,
-			}))
+			group := protocol.CheckInGroup{Hospital: identity.HospitalIndex(hospital)}
+			group.AddCheckIn(&checkIn, ledger.budgetReports[id])
+			ledger.execute(ledger.newPayload(0, protocol.PayloadCheckIns,
+				protocol.CheckInCertificate{Group: group, Acknowledgements: acknowledgements}))
 		}
 	}
 }

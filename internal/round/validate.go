@@ -100,6 +100,9 @@ func CheckGroupShape(committee *identity.Committee, group *protocol.CheckInGroup
 		return fmt.Errorf("group has %d check-ins of hospital %d, expected 1 to %d of a hospital up to %d",
 			count, group.Hospital, protocol.MaxGroupSize, identity.RemoteHospitals)
 	}
+	if len(group.BudgetReports) > count {
+		return fmt.Errorf("group has %d budget reports, expected at most %d", len(group.BudgetReports), count)
+	}
 	// GetCheckInClaim requires the exact length, which depends on the round.
 	scheme := escrow.Scheme{Threshold: committee.GetThreshold(), MaskLayerCount: escrow.MaxMaskLayerCount}
 	for _, checkIn := range group.CheckIns {

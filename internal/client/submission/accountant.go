@@ -24,6 +24,8 @@ type account struct {
 	// Budget and Delta are those after the last charge. An earlier release has stored only Unit and SpentRho.
 	differential.Budget
 	Delta float64 `json:"delta,omitempty"`
+	// ReleasedRho is that of protocol.BudgetReport.
+	ReleasedRho differential.Decimal `json:"released_rho,omitzero"`
 }
 
 // accountantState is the format of Accounting.State.
@@ -179,8 +181,7 @@ func (accountant *Accountant) checkRoundLocked(opening *Opening) error {
 		return fmt.Errorf("the ledger has privacy_unit=%s, but this workstation's budget is for each %s",
 			budget.Unit, otherUnit)
 	case budget.CountRemainingRounds() == 0:
-		return fmt.Errorf("this workstation's privacy budget, which also pays for its other studies and for uploads "+
-			"to aborted rounds, has no room for another round: %s", budget.Describe(opening.Settings.GetDelta()))
+		return fmt.Errorf("%w: %s", ErrNoBudget, budget.Describe(opening.Settings.GetDelta()))
 	}
 	return nil
 }
@@ -207,7 +208,9 @@ func (accountant *Accountant) ChargeRound(opening *Opening) error {
 	}
 	accountant.state.Charges = charges.Add(differential.NewCharges(budget.Unit, budget.RoundRho))
 	budget.SpentRho += budget.RoundRho
-	accountant.state.Studies[opening.getStudyName()] = account{*budget, opening.Settings.GetDelta()}
+	name := opening.getStudyName()
+	releasedRho := max(accountant.state.Studies[name].ReleasedRho, opening.SpentRho)
+	accountant.state.Studies[name] = account{*budget, opening.Settings.GetDelta(), releasedRho}
 	return accountant.saveLocked()
 }
 

@@ -43,6 +43,8 @@ type Participation struct {
 	opening    *Opening
 	enrollment protocol.Enrollment
 	hospital   identity.HospitalIndex
+	// budgetReport may be nil. It is set before any concurrent use.
+	budgetReport *protocol.BudgetReport
 
 	mutex   sync.Mutex
 	checkIn *protocol.Request
@@ -119,6 +121,7 @@ func (participation *Participation) MakeCheckIn(random io.Reader, sampleCount ui
 	participation.secrets = &deal.Secrets
 	participation.checkIn = &protocol.Request{
 		Operation: protocol.SubmitCheckIn, Round: domain.Round, CheckIn: checkIn, Ciphertexts: deal.Ciphertexts,
+		BudgetReport: participation.signBudgetReport(),
 	}
 	return *participation.checkIn, nil
 }

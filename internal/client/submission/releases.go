@@ -62,6 +62,10 @@ func (accountant *Accountant) RecordRelease(opening *Opening, weight uint64) err
 	defer accountant.mutex.Unlock()
 	known := &accountant.state.releases
 	switch cohort, key := opening.getQueryCohort(), opening.getCohortKey(); {
+	case opening.Settings.IsDifferential():
+		own := accountant.state.Studies[opening.getStudyName()]
+		own.ReleasedRho = max(own.ReleasedRho, opening.SpentRho+opening.Settings.RoundRho)
+		accountant.state.Studies[opening.getStudyName()] = own
 	case cohort != wire.Digest{} && cohort != known.QueryCohort:
 		known.QueryCohort = cohort
 	case key != "" && known.CohortWeights[key] != weight:

@@ -15,6 +15,8 @@ import (
 type checkInRequest struct {
 	signed      *protocol.CheckIn
 	ciphertexts [][]byte
+	// budgetReport may be nil. The ledger verifies it.
+	budgetReport *protocol.BudgetReport
 }
 
 // addCheckIn queues a check-in that its own workstation sent. The gateway answers connection only to refuse it.

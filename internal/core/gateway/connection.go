@@ -33,7 +33,9 @@ func (connection *Connection) Forward(
 	connection.reply = reply
 	switch {
 	case operation == protocol.SubmitCheckIn:
-		gateway.addCheckIn(connection, &checkInRequest{signed: request.CheckIn, ciphertexts: request.Ciphertexts})
+		gateway.addCheckIn(connection, &checkInRequest{
+			signed: request.CheckIn, ciphertexts: request.Ciphertexts, budgetReport: request.BudgetReport,
+		})
 	case operation == protocol.BeginUpload:
 		gateway.recordNormLevels(workstation, request.NormLevels, request.TensorFormats)
 		// The connection gets ReceiptWithin once the workstation may send its update to GetUpload.

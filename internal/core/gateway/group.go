@@ -31,7 +31,7 @@ func (group *group) startPreparation() {
 	header := protocol.CheckInGroup{Gateway: sealer.Index, Hospital: group.hospital}
 	var requests []*checkInRequest
 	for _, submission := range group.submissions {
-		header.CheckIns = append(header.CheckIns, *submission.checkIn.signed)
+		header.AddCheckIn(submission.checkIn.signed, submission.checkIn.budgetReport)
 		requests = append(requests, submission.checkIn)
 	}
 	hintBytesPerCheckIn := len(sealer.Round.Committee.Keys) * len(header.CheckIns[0].Commitments)

@@ -37,6 +37,7 @@ func addDigests(vectors golden.Vectors) {
 	vectors["hash/block"] = golden.NewSample[safety.Header]().ComputeDigest(committee)
 	vectors["hash/snapshot-parts"] = round.NewEncodedSnapshot([]byte{1}, []byte{2}, []byte{3}).ComputeDigest()
 	vectors["hash/block-contents"] = safety.NewBlock(committee, safety.Header{}, 1, references).Header.Contents
+	vectors["hash/budget-report"] = golden.NewSample[protocol.BudgetReport]().ComputeDigest(domain, 7)
 	vectors["hash/challenge"] = golden.NewSample[protocol.BatchCommitment]().ComputeChallenge(domain)
 	vectors["hash/check-in"] = golden.NewSample[protocol.CheckIn]().ComputeDigest(domain)
 	vectors["hash/check-in-group"] = golden.NewSample[protocol.CheckInGroup]().ComputeDigest(domain)

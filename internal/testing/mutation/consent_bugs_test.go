@@ -43,6 +43,14 @@ var consentBugs = []bug{{
 	original: "next.PrepaidRhos = state.chargePrepaidRhos()", replacement: "",
 	detectors: []string{"round.TestStudyPausesOnceTooFewWorkstationsCanPay"},
 }, {
+	name: "epsilon: f hospitals raise the total", file: "round/budget_reports.go",
+	original: "min(state.Committee.GetThreshold(),", replacement: "min(state.Committee.GetThreshold()-1,",
+	detectors: []string{"round.TestReportsOfMoreThanFHospitalsChargeLostReleases"},
+}, {
+	name: "epsilon: an exhausted agent is silent", file: "agent/round.go",
+	original: "work.reportSpentBudget()", replacement: "",
+	detectors: []string{"agent.TestLedgerFollowsTheAgentsBudgets"},
+}, {
 	name: "query: the release omits a hospital", file: "round/roster.go",
 	original: "state.checkQueryAttendance(); err != nil", replacement: "state.checkQueryAttendance(); false",
 	detectors: []string{"round.TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined"},

@@ -90,7 +90,7 @@ func (study *studyHistory) countNoisyReleases() (count uint64) {
 // isQueryPaid reports a query with noise whose workstations have spent their budget, with or without a release.
 func (study *studyHistory) isQueryPaid() bool {
 	return study.IsQuery && study.Privacy == membership.PrivacyDifferential &&
-		slices.ContainsFunc(study.rounds, func(round *roundHistory) bool { return round.roster != nil })
+		slices.ContainsFunc(study.rounds, func(round *roundHistory) bool { return len(round.credits) > 0 })
 }
 
 // findConsent returns the answer of hospital to the current terms, by its current key.
