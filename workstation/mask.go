@@ -44,7 +44,8 @@ func (update *Update) GetClipping() *Clipping { return update.clipping }
 // Mask clips the difference between trained, a safetensors file, and the global model to the round's limits, and
 // masks the result. GetModel and WaitForRoster must have succeeded. A round masks one update at
 // most. A file that does not match the model or has a value that is not finite gives OutcomeRefused and uses no
-// secret, so a corrected file may follow. Under the policy "cohort", so does an update that would be clipped.
+// secret, so a corrected file may follow. Under the policy "cohort", so does an update that would be clipped or
+// lacks a metric.
 //
 // Under "differential", Mask adds the workstation's share of the noise and charges its accountant. With the unit
 // "patient", trained holds the F64 sum of the patients' clipped steps, as docs/training.md describes.
@@ -67,7 +68,7 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 			return err
 		}
 		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, random)
-		return cmp.Or(err, round.checkClipping(clipping))
+		return cmp.Or(err, round.checkClipping(clipping), round.checkMetricReports(trained))
 	})
 	if err != nil {
 		return nil, err

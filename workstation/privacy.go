@@ -104,6 +104,21 @@ func (round *Round) checkClipping(clipping model.Clipping) error {
 		"statistics_limit", clipping.Norm, settings.NormLimit, clipping.StatisticsFactor)
 }
 
+// checkMetricReports refuses an update without each metric under membership.PrivacyCohort. The difference of two
+// aggregates, of which only one has the workstation's report, would be its score.
+func (round *Round) checkMetricReports(trained []byte) error {
+	settings := &round.opening.Settings
+	if settings.Privacy != membership.PrivacyCohort {
+		return nil
+	}
+	names, err := model.ListUnreportedMetrics(trained, settings.ListMetrics())
+	if len(names) > 0 {
+		return fmt.Errorf("privacy=cohort needs each metric from each workstation, but %q is absent or NaN; report "+
+			"a number, or propose metrics that every site can compute", names)
+	}
+	return err
+}
+
 // GetPrivacy returns the round's privacy policy: "exact", "cohort", "differential", or "undecided" after the upgrade of
 // a ledger that added noise.
 func (task *Task) GetPrivacy() string { return string(task.opening.Settings.GetPrivacy()) }

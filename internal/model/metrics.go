@@ -207,6 +207,17 @@ func readMetricReports(trained []byte, metrics []Metric) (reports []metricReport
 	return reports, nil
 }
 
+// ListUnreportedMetrics returns the names of those of metrics that trained omits or states as NaN.
+func ListUnreportedMetrics(trained []byte, metrics []Metric) (names []string, err error) {
+	reports, err := readMetricReports(trained, metrics)
+	for index, report := range reports {
+		if !report.isReported {
+			names = append(names, metrics[index].Name)
+		}
+	}
+	return names, err
+}
+
 // drawMetricIntegers fills the end of destination.
 func (update *update) drawMetricIntegers(destination []int32, random io.Reader) error {
 	if len(update.metricReports) == 0 {

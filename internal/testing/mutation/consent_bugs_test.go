@@ -51,6 +51,10 @@ var consentBugs = []bug{{
 	original: "work.reportSpentBudget()", replacement: "",
 	detectors: []string{"agent.TestLedgerFollowsTheAgentsBudgets"},
 }, {
+	name: "cohort: a metric has other reporters", file: "../workstation/mask.go",
+	original: ", round.checkMetricReports(trained))", replacement: ")",
+	detectors: []string{"workstation.TestCohortAdmitsOnlyAnUpdateWithEachMetric"},
+}, {
 	name: "query: the release omits a hospital", file: "round/roster.go",
 	original: "state.checkQueryAttendance(); err != nil", replacement: "state.checkQueryAttendance(); false",
 	detectors: []string{"round.TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined"},
