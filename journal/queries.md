@@ -81,7 +81,7 @@ A second model reproduced those 9. Both versions keep the other 400 rows fixed, 
 only 3 or 4 patients aged 67 to 74 fit. Any deterministic rounding has such edges. The test now also models a reader of the export alone, by searching for other rows with the same export.
 In all 40 cohorts, 2 and 4 patients fit, and so does the age 60 or 80. A draft required both ages, and one cohort failed it: its three variances lie near edges, and the width of
 an interval bounds one of them further, which by a rough calculation excludes 80. So an export can bound a small group's distance from the mean.
-It can even determine a count, at the edge of a band (`answer.TestEdgesOfBandsDoNotDetermineASmallCount`). The export's note had denied that.
+It can even determine a count, at the edge of a band ([details](bug-suppressed-cells-can-be-recovered.md)). The export's note had denied that.
 
 A survival curve computed from banded counts was wrong twice. Bands rounded down gave a curve up to 0.12 too high, and curves from the bands' limits did not bound the true one.
 The export now rounds the true curve. Its steps grow as the number at risk falls, which let it rise from 0.2 to 0.3, so each estimate is limited to the earlier ones.

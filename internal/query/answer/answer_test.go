@@ -4,6 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -309,7 +310,6 @@ func TestExportAndAllOtherRowsFitSeveralSmallCells(t *testing.T) {
 	}
 }
 
-// These are the limits that docs/queries.md states for the suppression.
 func TestEdgesOfBandsDoNotDetermineASmallCount(t *testing.T) {
 	const content = `questions = [{name = "total", kind = "count"}, {name = "each", kind = "count", by = ["x"]}]
 columns.x = {min = 0, max = 9, decimals = 0, bin_width = 1}
@@ -324,15 +324,63 @@ columns.x = {min = 0, max = 9, decimals = 0, bin_width = 1}
 	for name, otherCounts := range map[string][]int{
 		"408 known rows": {408}, "8 other suppressed cells": slices.Repeat([]int{1}, 8),
 	} {
-		knownissue.ExpectFailure(t, "an export can determine a suppressed count", func() error {
-			for count := 2; count < 10; count++ {
-				if export(append(otherCounts, count)...) == export(append(otherCounts, 1)...) {
+		for count := 2; count < 10; count++ {
+			if export(append(otherCounts, count)...) != export(append(otherCounts, 1)...) {
+				t.Errorf("with %s, the counts 1 and %d give different exports", name, count)
+			}
+		}
+	}
+}
+
+// Nested questions give a reader who knows all other rows nothing about the size of a suppressed cell.
+func TestNestedCountsAreTheSameForEachSizeOfASmallCell(t *testing.T) {
+	const content = `questions = [
+	{name = "total", kind = "count"}, {name = "x", kind = "count", by = ["x"]},
+	{name = "both", kind = "count", by = ["y", "x"]}, {name = "y", kind = "count", by = ["y"]},
+]
+columns = {x.categories = ["0", "1", "2"], y.categories = ["0", "1"]}
+`
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 30 {
+		var rows []querytest.Row
+		for cell := 1; cell < 6; cell++ {
+			row := querytest.Row{"x": fmt.Sprint(cell / 2), "y": fmt.Sprint(cell % 2)}
+			rows = append(rows, slices.Repeat([]querytest.Row{row}, random.IntN(25))...)
+		}
+		export := func(count int) string {
+			small := slices.Repeat([]querytest.Row{{"x": "0", "y": "0"}}, count)
+			return string(answerExactly(content, slices.Concat(rows, small), true).FormatCSV())
+		}
+		for count := 2; count < 10; count++ {
+			if actual, expected := export(count), export(1); actual != expected {
+				t.Fatalf("the export for %d rows is\n%s\nexpected that for 1 row:\n%s", count, actual, expected)
+			}
+		}
+	}
+}
+
+// No table shows which sex the patients with the diagnosis have, so the count by sex cannot follow from their band.
+func TestCrossedQuestionsDoNotDetermineASmallCount(t *testing.T) {
+	const content = `questions = [{name = "x", kind = "count", by = ["x"]}, {name = "sex", kind = "count", by = ["sex"]}]
+columns = {x.categories = ["common", "rare"], sex.categories = ["F", "M"]}
+`
+	known := slices.Concat(slices.Repeat([]querytest.Row{{"x": "common", "sex": "F"}}, 208),
+		slices.Repeat([]querytest.Row{{"x": "common", "sex": "M"}}, 209))
+	export := func(femaleCount, maleCount int) string {
+		rows := slices.Concat(known, slices.Repeat([]querytest.Row{{"x": "rare", "sex": "F"}}, femaleCount),
+			slices.Repeat([]querytest.Row{{"x": "rare", "sex": "M"}}, maleCount))
+		return string(answerExactly(content, rows, true).FormatCSV())
+	}
+	knownissue.ExpectFailure(t, "the bands of another question can determine a suppressed count", func() error {
+		for count := 2; count < 10; count++ {
+			for maleCount := range count + 1 {
+				if export(count-maleCount, maleCount) == export(1, 0) {
 					return nil
 				}
 			}
-			return fmt.Errorf("with %s, only the count 1 gives its export", name)
-		})
-	}
+		}
+		return errors.New("with 417 known rows, only the count 1 gives its export")
+	})
 }
 
 func TestBinsOfOneStepKeepTheMaximumApart(t *testing.T) {

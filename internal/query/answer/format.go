@@ -21,8 +21,9 @@ func (answer *Answer) describe() string {
 		return fmt.Sprintf("The values have noise, with a standard deviation of %.3g in each count. Their 95%% "+
 			"intervals cover it and the width of bins, but not sampling error.", answer.NoiseDeviation)
 	case answer.MinCellSize > 0:
-		return fmt.Sprintf("A count is below %[1]d. Such counts are suppressed, the others are bands of %[1]d, and "+
-			"other statistics are rounded. The edges of bands can still narrow a small count down.", answer.MinCellSize)
+		return fmt.Sprintf("A count is below %[1]d. Such counts are suppressed, the others are bands of %[1]d or "+
+			"sums of bands, and other statistics are rounded. The edges of bands can still narrow a small count down.",
+			answer.MinCellSize)
 	}
 	return "The values are exact. An interval covers the width of bins."
 }
