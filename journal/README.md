@@ -224,6 +224,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [The ledger missed what only the agents had spent](bug-ledger-missed-the-agents-budgets.md) | |
+| [Two aggregates of a cohort gave one workstation's score](bug-cohort-exposed-a-score.md) | |
 | [An idle standby never got a model that its validator withheld](bug-idle-standby-never-gets-a-withheld-model.md) | |
 | [The auditor accepted a forged cohort beside a later decision](bug-forged-cohort-beside-a-later-decision.md) | |
 | [The benchmark's report misstated the tail](bug-benchmark-report-misstated-the-tail.md) | |
