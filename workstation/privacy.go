@@ -107,11 +107,10 @@ func (round *Round) checkClipping(clipping model.Clipping) error {
 // checkMetricReports refuses an update without each metric under membership.PrivacyCohort. The difference of two
 // aggregates, of which only one has the workstation's report, would be its score.
 func (round *Round) checkMetricReports(trained []byte) error {
-	settings := &round.opening.Settings
-	if settings.Privacy != membership.PrivacyCohort {
+	if round.opening.Settings.Privacy != membership.PrivacyCohort {
 		return nil
 	}
-	names, err := model.ListUnreportedMetrics(trained, settings.ListMetrics())
+	names, err := model.ListUnreportedMetrics(trained, round.opening.Settings.ListMetrics())
 	if len(names) > 0 {
 		return fmt.Errorf("privacy=cohort needs each metric from each workstation, but %q is absent or NaN; report "+
 			"a number, or propose metrics that every site can compute", names)
