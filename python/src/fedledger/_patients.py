@@ -26,6 +26,7 @@ def sum_patient_steps(
 
     Each gradient is clipped to `clip_norm`, and one that is not finite counts as zero. A parameter with several of the
     `names` counts once for each, so that the result has the sensitivity `clip_norm` too.
+    The sum of a complex parameter has a last dimension for its 2 components.
 
     The seeds are secret. With known ones, a patient would shift the dropout and augmentation of all later ones.
     """
@@ -50,17 +51,26 @@ def sum_patient_steps(
 
         return compute_loss(run_network, *patient)
 
+    def view_as_real(tensor: torch.Tensor) -> torch.Tensor:
+        return torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor
+
     def sum_batch(batch: Sequence[torch.Tensor]) -> dict[str, torch.Tensor]:
         # vmap gives each patient a computation of its own, and refuses a layer that would update shared statistics.
         gradients = torch.func.vmap(
             torch.func.grad(compute_patient_loss), in_dims=(None, *[0] * len(batch)), randomness="different"
         )(parameters, *batch)
-        rows = {name: gradients[source].reshape(len(batch[0]), sums[name].numel()) for name, source in sources.items()}
+        rows = {
+            name: view_as_real(gradients[source]).reshape(len(batch[0]), sums[name].numel())
+            for name, source in sources.items()
+        }
         norms = torch.stack([torch.linalg.vector_norm(row, dim=1, dtype=torch.float64) for row in rows.values()])
         factors = (clip_norm / torch.linalg.vector_norm(norms, dim=0)).clamp(max=1).nan_to_num(nan=0)
         return {name: factors @ row.double().nan_to_num(nan=0, posinf=0, neginf=0) for name, row in rows.items()}
 
-    sums = {name: torch.zeros_like(parameters[source], dtype=torch.float64) for name, source in sources.items()}
+    sums = {
+        name: torch.zeros_like(view_as_real(parameters[source]), dtype=torch.float64)
+        for name, source in sources.items()
+    }
     failures = _Failures()
     for batch in batches:
         if not isinstance(batch, list | tuple):  # Unpacking a tensor would make the visits the first dimension.

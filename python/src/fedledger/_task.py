@@ -162,7 +162,7 @@ class Task:
         kept_names = set(self.list_kept_names())
         names = [name for name, tensor in self._model.items() if name not in kept_names and tensor.tied_to is None]
         sums = sum_patient_steps(network, compute_loss, batches, self.patient_clip_norm, names)
-        arrays = {name: np.zeros(self._model[name].array.shape) for name in names if name not in sums}
+        arrays = {name: _create_zero_sum(self._model[name]) for name in names if name not in sums}
         arrays |= {name: total.cpu().numpy() for name, total in sums.items()}
         self._is_sent = True
         return self._send_file(encode_file({name: StoredTensor("F64", arrays[name]) for name in names}, metadata))
@@ -184,6 +184,10 @@ class Task:
         if network is not None:
             check_views(self._views, tensors, network)
         return {name: tensor for name, tensor in tensors.items() if name not in self._views}
+
+
+def _create_zero_sum(tensor: StoredTensor) -> Array:
+    return np.zeros((*tensor.array.shape, 2) if tensor.dtype == "C64" else tensor.array.shape)
 
 
 def _format_metric(name: str, value: SupportsFloat) -> str:

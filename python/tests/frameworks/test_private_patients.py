@@ -82,6 +82,17 @@ def test_all_visits_of_one_patient_move_the_sum_by_at_most_the_clip_norm(
 
 
 @pytest.mark.usefixtures("example")
+def test_complex_parameter_is_clipped_as_its_two_components() -> None:
+    network = torch.nn.Linear(1, 1, bias=False, dtype=torch.complex64)
+    network.register_buffer("phase", torch.ones(3, dtype=torch.complex64))
+    fedledger.save_model(network.state_dict(), "model")
+    patients = TensorDataset(torch.tensor([[3 + 4j], [0.1j], [complex("nan")]]))
+    actual = send_steps(network, lambda network, features: network(features).real.sum(), DataLoader(patients, 3))
+    torch.testing.assert_close(actual.float(), torch.tensor([-0.3, 0.4 + 0.1, *[0] * 6]))
+    assert fedledger.load_arrays("update")["weight"].shape == (1, 1, 2)
+
+
+@pytest.mark.usefixtures("example")
 def test_parameter_with_two_tensors_of_the_model_counts_twice() -> None:
     network = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
     fedledger.save_model(network.state_dict(), "model")
