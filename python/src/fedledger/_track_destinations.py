@@ -5,8 +5,10 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Protocol
+from urllib.parse import urlparse
 
 _RUN_TAG = "fedledger.run"
+_CONFLICT_SUFFIX = " value"
 _RETRY_VARIABLE = "MLFLOW_HTTP_REQUEST_MAX_RETRIES"
 
 
@@ -47,23 +49,42 @@ class MlflowRun:
         runs = self._client.search_runs([experiment_id], f"tags.`{_RUN_TAG}` = '{run_name}'")
         run = runs[0] if runs else self._client.create_run(experiment_id, tags={_RUN_TAG: run_name}, run_name=run_name)
         self._run_id = run.info.run_id
+        self._has_file_store = urlparse(tracking_uri).scheme in ("", "file")
+        self._keys = set(self._client.get_run(self._run_id).data.metrics)
         self._client.update_run(self._run_id, status="RUNNING")
 
     def load_last_steps(self) -> dict[str, int]:
         return {
-            name: max(metric.step for metric in self._client.get_metric_history(self._run_id, name))
-            for name in self._client.get_run(self._run_id).data.metrics
+            _decode_key(key): max(metric.step for metric in self._client.get_metric_history(self._run_id, key))
+            for key in self._keys
         }
 
     def write_values(self, step: int, values: Mapping[str, float]) -> None:
+        from mlflow import MlflowException
         from mlflow.entities import Metric
 
         timestamp_millis = time.time_ns() // 1_000_000
-        metrics = [Metric(name, value, timestamp_millis, step) for name, value in values.items()]
-        self._client.log_batch(self._run_id, metrics, synchronous=True)
+        metrics = [Metric(self._assign_key(name), value, timestamp_millis, step) for name, value in values.items()]
+        try:
+            self._client.log_batch(self._run_id, metrics, synchronous=True)
+        except MlflowException as error:
+            raise ConnectionError(f"MLflow has not stored the metrics of round {step}: {error}") from error
+
+    def _assign_key(self, name: str) -> str:
+        """Return the key of a series. A file store cannot have both the file `val` and the directory of `val/acc`."""
+        has_conflict = any(key.startswith(f"{name}/") or name.startswith(f"{key}/") for key in self._keys)
+        is_escaped = self._has_file_store and has_conflict and name not in self._keys
+        key = name.replace("/", " slash ") + _CONFLICT_SUFFIX if is_escaped else name
+        self._keys.add(key)
+        return key
 
     def close(self) -> None:
         self._client.set_terminated(self._run_id)
+
+
+def _decode_key(key: str) -> str:
+    is_escaped = key.endswith(_CONFLICT_SUFFIX)
+    return key.removesuffix(_CONFLICT_SUFFIX).replace(" slash ", "/") if is_escaped else key
 
 
 class TensorBoardRun:

@@ -185,3 +185,12 @@ def test_flags_select_the_run_and_its_first_round(flags, expected_name, expected
     track.main()
     assert [path.name for path in Path("events").iterdir()] == [f"{expected_name}-ab"]
     assert [step for step, _ in read_tensorboard()["model round"]] == expected_steps
+
+
+@pytest.mark.parametrize("names", [["val", "val/acc"], ["val/acc", "val"]])
+def test_file_store_takes_a_name_that_is_a_directory_of_another(names, monkeypatch):
+    monkeypatch.setenv("MLFLOW_ALLOW_FILE_STORE", "true")
+    for step, name in enumerate(names):
+        MlflowRun(Path("mlruns").absolute().as_uri(), "lung").write_values(step, {name: 1.0})
+    last_steps = MlflowRun(Path("mlruns").absolute().as_uri(), "lung").load_last_steps()
+    assert [last_steps[name] for name in names] == [0, 1]
