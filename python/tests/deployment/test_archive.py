@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -83,6 +84,17 @@ def test_pip_install_alone_runs_the_demo(archive, tmp_path, pattern):
     subprocess.check_call(["python", "-c", create_model], **options)
     command = ["fedledger", "demo", "--model=model", "--rounds=1", "--", "python", "-c", TRAINER]
     assert "4 updates from 12 samples" in subprocess.check_output(command, **options)
+
+
+def test_tag_of_a_macos_wheel_has_the_version_that_its_binary_needs(tmp_path):
+    shutil.copytree(REPOSITORY / "python", tmp_path / "python")
+    (tmp_path / "python/RELEASE").write_text("abc darwin arm64")
+    (tmp_path / "bin").mkdir()
+    header = struct.pack("<8I", 0xFEEDFACF, 0x100000C, 0, 2, 2, 48, 0, 0)
+    commands = struct.pack("<2I16x6I", 0x1B, 24, 0x32, 24, 1, 13 << 16, 13 << 16, 0)  # LC_UUID and LC_BUILD_VERSION
+    (tmp_path / "bin/fedledger").write_bytes(header + commands)
+    subprocess.run([sys.executable, "-m", "pip", "wheel", "--quiet", "--no-deps", "./python"], cwd=tmp_path, check=True)
+    assert [path.name.rpartition("-")[2] for path in tmp_path.glob("*.whl")] == ["macosx_13_0_arm64.whl"]
 
 
 def test_package_installs_from_a_git_url(tmp_path):
