@@ -9,7 +9,7 @@ Found by two models' trials of `fedledger-statistics`. [An earlier trial](trial-
 | A row of totals was a patient | | A label such as `Total` in a column of IDs, or once in the last row, is refused |
 | Several rows of one patient counted, also for epsilon | | `--id-column` refuses them. With noise the first counts |
 
-The ID column is never guessed, because `id` often numbers a site or a visit. Without it, repeats and a total without a label are ordinary rows.
+A column named `id` is no default, because it often numbers a site or a visit; [`patient_id` is](bug-repeated-patients-needed-an-option.md). Without one, repeats and a total without a label are ordinary rows.
 Comparing the last row with the column's sum was rejected on paper: 1, 2, 3 are also three patients.
 
 A second trial found two faults of the first fix. Any unused first column counted as labels, which dropped 802 of 1,200 patients with a total or subtotal resection. With noise, `"1,500"` in a file with commas was 1.5, and 2.125 between tabs was missing.

@@ -165,13 +165,13 @@ def _read_column(
     spec: Mapping[str, Any], series: "pd.Series[Any]", decimal_mark: str | None, has_noise: bool, delimiter: str | None
 ) -> _Column:
     if "categories" in spec:
-        return _read_categories(spec, list_cells(series), decimal_mark)
+        return _read_categories(spec, list_cells(series), decimal_mark, has_noise)
     if series.dtype.kind in "biuf":
         return _read_numbers(spec, convert_to_floats(series), [])
     return _read_numbers(spec, *_parse_cells(spec, list_cells(series), decimal_mark, has_noise, delimiter))
 
 
-def _read_categories(spec: Mapping[str, Any], cells: Cells, decimal_mark: str | None) -> _Column:
+def _read_categories(spec: Mapping[str, Any], cells: Cells, decimal_mark: str | None, has_noise: bool) -> _Column:
     categories = spec["categories"]
     missing_index = len(categories)
     keys = [normalize_text(category) for category in categories]
@@ -184,6 +184,11 @@ def _read_categories(spec: Mapping[str, Any], cells: Cells, decimal_mark: str | 
         exact_indexes.get(text.strip(), indexes_by_key.get(normalize_text(text), numeric_index))
         for text, numeric_index in zip(cells.texts, _match_numbers(categories, cells, decimal_mark), strict=True)
     ]
+    if not has_noise:
+        # A spreadsheet saves 250.0 as 250. Beside a cell that has kept its zero, 250 is another code.
+        texts = {cells.texts[code].strip() for code in np.unique(cells.codes) if not cells.is_typed[code]}
+        other_codes = {text.removesuffix(".0") for text in texts & set(categories)} - set(categories)
+        found = [-1 if text.strip() in other_codes else index for text, index in zip(cells.texts, found, strict=True)]
     indexes = np.array(found, np.int64)[cells.codes]
     problem = _Problem(indexes < 0, f"one of {categories} or an empty cell")
     return _Column(np.where(problem.is_invalid, missing_index, indexes), missing_index + 1, [problem])
@@ -192,7 +197,7 @@ def _read_categories(spec: Mapping[str, Any], cells: Cells, decimal_mark: str | 
 def _match_numbers(categories: list[str], cells: Cells, decimal_mark: str | None) -> list[int]:
     """Return for each text, such as 1,00 or TRUE, the index of the only category with its numeric value, or -1.
 
-    Codes are no numbers: in ICD-9, 0410 is not 410, and 250.10 is not 250.1.
+    Codes are no numbers: in ICD-9, 0410 is not 410, 250.10 is not 250.1, and 250.0 is not 250.00.
     """
     indexes_by_number: dict[float, list[int]] = {}
     for index, number in enumerate(parse_numbers(list_cells(pd.Series(categories, dtype=object)), ".")):
@@ -205,7 +210,10 @@ def _match_numbers(categories: list[str], cells: Cells, decimal_mark: str | None
             index
             for number in numbers
             for index in indexes_by_number.get(number, ())
-            if is_typed or number.is_integer() or text.strip().replace(",", ".") == categories[index]
+            if is_typed
+            or "." not in categories[index]
+            or text.strip().replace(",", ".") == categories[index]
+            or text.strip().lower() in ("false", "true")
         }
         found.append(indexes.pop() if len(indexes) == 1 and (is_typed or not _CODE_PATTERN.search(text)) else -1)
     return found

@@ -20,6 +20,8 @@ _CHUNK_CELL_COUNT = 1 << 16
 _SPREADSHEET_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 _TOTAL_PATTERN = re.compile(r"\s*((grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?)\s*:?\s*", re.IGNORECASE)
 _ID_NAME_PATTERN = re.compile(r"(?i:(^|[\W_])(id|mrn|nr)$|^(patient|subject|case|name)?$)|[a-z](ID|Id)$")
+# A name such as `id` often numbers a site or a visit.
+_PATIENT_ID_PATTERN = re.compile(r"\s*((patient(en)?|pat|u?subj(ect)?|participant|person)[\W_]?(id|nr)|mrn)\s*", re.I)
 
 
 def read_table(
@@ -40,29 +42,41 @@ def read_table(
         signature = file.read(4)
     if signature in _SPREADSHEET_SIGNATURES:
         raise DataError("the file is a spreadsheet or a ZIP archive, expected CSV or Parquet; save it as UTF-8 CSV")
-    names = [*sources] if id_column is None else [*sources, id_column]
+    names = [*sources, id_column] if id_column else [*sources]
     if signature == b"PAR1":
-        frame = _read_parquet(path, names)
+        frame = _read_parquet(path, names, needs_patient_ids=id_column is None)
     else:
         reader = RowReader(_read_lines(path, encoding, has_noise), names, quoting, has_noise)
         positions = {find_column(reader.names, name) for name in names}
+        has_first_column = 0 in positions
+        if id_column is None:
+            positions.update(_find_patient_ids(reader.names))
         frame = _create_frame(reader.read_rows(), reader.names, sorted(positions | {0}))
         lines = _create_frame(reader.joined_lines, reader.names, sorted(positions | {0}))
         frame = _split_joined_rows(frame, lines, find_valid_rows(lines), reader)
-        if id_column is None and 0 not in positions:
+        if not id_column and not has_first_column:
             frame = _remove_totals(frame, 0, has_noise, has_ids=bool(_ID_NAME_PATTERN.search(frame.columns[0].strip())))
         frame.attrs[DELIMITER_ATTRIBUTE] = reader.delimiter
-    if id_column is None:
+    if not id_column:
+        for position in _find_patient_ids(frame.columns) if id_column is None else ():
+            frame = _remove_repeats(frame, position, has_noise, is_named_by_option=False)
         return frame
     id_position = find_column(frame.columns, id_column)
     return _remove_repeats(_remove_totals(frame, id_position, has_noise, has_ids=True), id_position, has_noise)
 
 
-def _read_parquet(path: Path, sources: Collection[str]) -> pd.DataFrame:
+def _find_patient_ids(names: Iterable[str]) -> list[int]:
+    """Return the position of the first column whose name says that it identifies a patient, if there is one."""
+    return [position for position, name in enumerate(names) if _PATIENT_ID_PATTERN.fullmatch(name)][:1]
+
+
+def _read_parquet(path: Path, sources: Collection[str], *, needs_patient_ids: bool) -> pd.DataFrame:
     try:
         with pyarrow.parquet.ParquetFile(path) as file:
             names = file.schema_arrow.names
-            table = file.read(sorted({names[find_column(names, source)] for source in sources}))
+            positions = {find_column(names, source) for source in sources}
+            positions.update(_find_patient_ids(names) if needs_patient_ids else ())
+            table = file.read([names[position] for position in sorted(positions)])
     except pa.ArrowInvalid as error:
         raise DataError(str(error)) from error
     for index, name in enumerate(table.column_names):
@@ -142,14 +156,20 @@ def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_i
     )
 
 
-def _remove_repeats(frame: pd.DataFrame, id_position: int, has_noise: bool) -> pd.DataFrame:
-    """Keep the first row of each patient."""
+def _remove_repeats(
+    frame: pd.DataFrame, id_position: int, has_noise: bool, *, is_named_by_option: bool = True
+) -> pd.DataFrame:
+    """Keep the first row of each patient. Only --id-column requires an ID of each row."""
     cells = list_cells(frame.iloc[:, id_position])
     indexes: dict[str, int] = {}
     patients = np.array([indexes.setdefault(text.strip(), len(indexes)) for text in cells.texts], int)[cells.codes]
-    is_invalid = find_missing_texts(cells)[cells.codes] | pd.Index(patients).duplicated()
-    problem = f"has no {frame.columns[id_position]!r} or that of an earlier row, expected one row for each patient"
-    return _remove_rows(frame, is_invalid, problem, has_noise)
+    is_missing, is_repeated = find_missing_texts(cells)[cells.codes], pd.Index(patients).duplicated()
+    name = frame.columns[id_position]
+    if is_named_by_option:
+        problem = f"has no {name!r} or that of an earlier row, expected one row for each patient"
+        return _remove_rows(frame, is_missing | is_repeated, problem, has_noise)
+    problem = f"has the {name!r} of an earlier row, expected one row for each patient; --id-column= omits this check"
+    return _remove_rows(frame, is_repeated & ~is_missing, problem, has_noise)
 
 
 def _remove_rows(frame: pd.DataFrame, is_invalid: Array, problem: str, has_noise: bool) -> pd.DataFrame:

@@ -104,7 +104,12 @@ def _parse_options() -> argparse.Namespace:
         choices=("csv", "none"),
         help="csv if quotes enclose cells, also over several lines; none if they are plain text and each line is a row",
     )
-    parser.add_argument("--id-column", metavar="NAME", help="the column that identifies a patient, to detect repeats")
+    parser.add_argument(
+        "--id-column",
+        metavar="NAME",
+        help="the column that identifies a patient, to detect repeats; empty for none (default: one with a name such "
+        "as patient_id or mrn)",
+    )
     parser.add_argument(
         "--check",
         type=argparse.FileType("rb"),

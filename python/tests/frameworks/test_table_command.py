@@ -266,11 +266,33 @@ def test_table_gives_the_same_sums_however_it_was_saved(
     assert run_command(content, create_query(has_noise), *flags) == expected
 
 
-@pytest.mark.parametrize(("text", "category"), [("0410", "410"), ("410", "0410"), ("250.10", "250.1"), ("1e1", "10")])
+@pytest.mark.parametrize(
+    ("text", "category"),
+    [
+        *(("0410", "410"), ("410", "0410"), ("250.10", "250.1"), ("1e1", "10")),
+        *(("250", "250.00"), ("250.00", "250.0"), ("250.0", "250.00"), ("250\n70,250.0", "250.0")),
+    ],
+)
 def test_code_does_not_match_a_category_with_its_numeric_value(text: str, category: str) -> None:
     query = create_query() | {"columns": [WEIGHT, DIED | {"categories": [category]}]}
     with pytest.raises(SystemExit, match="expected one of"):
         run_command(f"weight,died\n70,{text}\n", query)
+
+
+def test_category_matches_the_integer_that_a_spreadsheet_saves_for_it() -> None:
+    query = create_query() | {"columns": [WEIGHT, DIED | {"categories": ["0.5", "1.0"]}]}
+    assert run_command("weight,died\n70,0.5\n70,1\n", query)[1] == [1, 1, 0]
+
+
+@pytest.mark.parametrize("name", ["patient_id", "Subject ID", "MRN"])
+def test_column_of_patient_ids_detects_repeats_without_the_option(name: str) -> None:
+    content = f"weight,died,{name}\n70,0,7\n80,1,\n90,1,7\n80,1,\n"
+    with pytest.raises(SystemExit, match=r"row 4 has the '.*' of an earlier row"):
+        run_command(content, create_query())
+    assert run_command(content, create_query(has_noise=True))[2] == [3, 0]
+    assert run_command(content, create_query(), "--id-column=")[2] == [4, 0]
+    content_bytes = encode_parquet(weight=[70, 80], died=[0, 0], **{name: [7, 7]})
+    assert run_command(content_bytes, create_query(has_noise=True))[2] == [1, 0]
 
 
 def test_note_with_a_pasted_table_is_one_patient() -> None:
