@@ -17,8 +17,8 @@ An NVFlare script's seed in an imported module applied only to its first run, un
 
 A third trial found two regressions of that. A `NumPyClient` instance drew the same minibatch in each round, so instances are no longer restored. A `RandomState` with a secret seed, and `seed_generators()` after a constant one,
 counted as constant and repeated an app's noise. A generator is now restored only if its seed is known (`test_client_instance_does_not_repeat_its_draws`, `test_secret_seed_is_not_restored`).
-These rules are heuristics. A process for each message would be exact, and was not built.
+These rules are heuristics. [A process for each message](bug-flower-seeds-were-guessed.md) has replaced them and their tests.
 
 **Cost.** Noise that a seeded script adds by itself repeats, as it does under its framework. The manual says how to prevent that.
 
-**Tests.** `test_script_keeps_its_seed`, which replaces a test of the opposite rule, `test_rounding_of_a_seeded_script_does_not_repeat` and `test_seed_of_the_module_applies_to_each_message`.
+**Tests.** `test_script_keeps_its_seed`, which replaces a test of the opposite rule, and `test_rounding_of_a_seeded_script_does_not_repeat`.

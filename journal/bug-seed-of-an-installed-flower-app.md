@@ -8,8 +8,8 @@ A large seed is restored only if it is a literal of the app. The search for lite
 
 ## Fix
 
-It includes the app's package. This is one of several corrections of the rule that guesses which seeds are constant. A process for each message, as on a SuperNode, would need no guess, and is not built.
+It includes the app's package. This is one of several corrections of the rule that guesses which seeds are constant. [A process for each message](bug-flower-seeds-were-guessed.md) has since replaced that rule.
 
 ## Test
 
-`test_literal_seed_of_an_installed_app_is_restored`
+`test_constant_seeds_repeat_in_each_message_and_secret_ones_never`

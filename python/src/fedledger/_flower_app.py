@@ -14,7 +14,7 @@ from flwr.clientapp import ClientApp
 from flwr.common import EvaluateIns, EvaluateRes, FitIns, FitRes
 
 from fedledger._flower_records import align_reply_arrays, decode_client_config
-from fedledger._random import seed_generators
+from fedledger._random import save_generators, seed_generators
 
 FlowerClient: TypeAlias = ClientApp | NumPyClient | Client | Callable[[Context], Client]
 _Handler: TypeAlias = Callable[[Message, Context], Message]
@@ -23,23 +23,33 @@ _ReplyInspector: TypeAlias = Callable[[RecordDict], None]
 _LOGGER = logging.getLogger("fedledger.flower")
 
 
-def create_app(client: FlowerClient, inspect_reply: _ReplyInspector, restore_seeds: Callable[[], None]) -> ClientApp:
+def create_app(client: FlowerClient, inspect_reply: _ReplyInspector) -> ClientApp:
     """Return an app for `client`, which is not modified, without secure-aggregation mods.
 
-    `inspect_reply` gets the content of each reply before the mods change it. `restore_seeds` runs after the mods have
-    seen a message, and before the client does.
+    `inspect_reply` gets the content of each reply before the mods change it.
     """
     app = copy.copy(_convert_client(client))
     if app._call is not None:
-        app._call = _rebuild_mods(app._call, inspect_reply, restore_seeds)
+        app._call = _rebuild_mods(app._call, inspect_reply)
     app._registered_funcs = {
-        name: _rebuild_mods(handler, inspect_reply, restore_seeds) for name, handler in app._registered_funcs.items()
+        name: _rebuild_mods(handler, inspect_reply) for name, handler in app._registered_funcs.items()
     }
     return app
 
 
 def has_client_fn(app: ClientApp) -> bool:
     return app._call is not None
+
+
+def find_client_fn(client: FlowerClient) -> object | None:
+    """Return the `client_fn` of a ClientApp that has one."""
+    handler = client._call if isinstance(client, ClientApp) else None
+    while handler is not None and inspect.isfunction(handler):
+        variables = inspect.getclosurevars(handler).nonlocals
+        if "_ffn" not in variables:
+            return variables.get("client_fn")
+        handler = variables["_ffn"]
+    return None
 
 
 def can_evaluate(app: ClientApp) -> bool:
@@ -81,35 +91,48 @@ def _wrap_client_fn(client_fn: Callable[[Context], Client]) -> _Handler:
     return handler
 
 
-def _rebuild_mods(handler: _Handler, inspect_reply: _ReplyInspector, restore_seeds: Callable[[], None]) -> _Handler:
+def _rebuild_mods(handler: _Handler, inspect_reply: _ReplyInspector) -> _Handler:
     # Flower holds the mods of a handler only in nested closures, one for each mod.
     name = getattr(handler, "__qualname__", "")
     if name.startswith("ClientApp.__init__."):
         handler = _wrap_client_fn(inspect.getclosurevars(handler).nonlocals["client_fn"])
     if not name.startswith("make_ffn."):
-        return functools.partial(_call_inside_mods, handler, inspect_reply, restore_seeds)
+        return functools.partial(_call_inside_mods, handler, inspect_reply)
     variables = inspect.getclosurevars(handler).nonlocals
     mod = variables["_mod"]
-    call_next = _rebuild_mods(variables["_ffn"], inspect_reply, restore_seeds)
+    call_next = _rebuild_mods(variables["_ffn"], inspect_reply)
     if mod in (secagg_mod, secaggplus_mod):
         _LOGGER.warning("skipping %s, because fedledger itself aggregates securely", mod.__name__)
         return call_next
-    return lambda message, context: mod(message, context, call_next)
+    return functools.partial(_call_mod, mod, call_next)
+
+
+def _call_mod(mod: Callable[..., Message], call_next: _Handler, message: Message, context: Context) -> Message:
+    """Call `mod` with secret seeds. It draws noise from the global generators, which the app may have seeded."""
+    restore_generators = save_generators()
+
+    def call_with_app_seeds(message: Message, context: Context) -> Message:
+        nonlocal restore_generators
+        restore_generators()
+        try:
+            return call_next(message, context)
+        finally:
+            restore_generators = save_generators()
+            seed_generators()
+
+    seed_generators()
+    return mod(message, context, call_with_app_seeds)
 
 
 def _call_inside_mods(
     handler: _Handler,
     inspect_reply: _ReplyInspector,
-    restore_seeds: Callable[[], None],
     message: Message,
     context: Context,
 ) -> Message:
     names = [name for record in message.content.array_records.values() for name in record]
-    restore_seeds()
     reply = handler(message, context)
     if not reply.has_error():
         align_reply_arrays(reply.content, names)
         inspect_reply(reply.content)
-    # Mods draw their noise next, from global generators that the app may have given a constant seed.
-    seed_generators()
     return reply

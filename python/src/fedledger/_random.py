@@ -3,14 +3,12 @@
 import os
 import random
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from typing import Any
 
 import numpy as np
 
-_NUMPY_RANDOM: Any = np.random  # Its type stubs lack the functions for the bit generator.
 _TWISTER_WORD_COUNT = 624
 # PyTorch stores each word of its Mersenne Twister in 8 bytes, after the seed and three counters.
 _TORCH_WORDS_OFFSET = 24
@@ -24,8 +22,7 @@ def seed_generators() -> None:
     32 bits, which an attacker can enumerate. PyTorch's GPU generators take no more than 64.
     """
     random.seed()
-    # Unlike `seed`, this records the origin of the state, so that `Adapter` does not take it for a constant.
-    _NUMPY_RANDOM.set_bit_generator(np.random.MT19937(_draw_words()))
+    np.random.seed(_draw_words())
     torch = sys.modules.get("torch")
     if torch is None:
         return
@@ -37,16 +34,14 @@ def seed_generators() -> None:
     torch.set_rng_state(state)
 
 
-def save_generators(names: Collection[str] = ("random", "numpy", "torch")) -> Callable[[], None]:
-    """Return a function that restores the current state of the global generators of the modules `names`."""
-    setters: list[Callable[[], None]] = []
-    if "random" in names:
-        setters.append(partial(random.setstate, random.getstate()))
-    if "numpy" in names:
-        setters.append(partial(_NUMPY_RANDOM.set_bit_generator, _NUMPY_RANDOM.get_bit_generator()))
-        setters.append(partial(np.random.set_state, np.random.get_state(legacy=False)))
+def save_generators() -> Callable[[], None]:
+    """Return a function that restores the current state of the global generators."""
+    setters: list[Callable[[], None]] = [
+        partial(random.setstate, random.getstate()),
+        partial(np.random.set_state, np.random.get_state(legacy=False)),
+    ]
     torch = sys.modules.get("torch")
-    if "torch" in names and torch is not None:
+    if torch is not None:
         setters.append(partial(torch.manual_seed, torch.initial_seed()))  # It also seeds a GPU that starts later.
         setters.append(partial(torch.set_rng_state, torch.get_rng_state()))
         if torch.cuda.is_initialized():

@@ -14,6 +14,7 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 _INHERITED_VARIABLE = "FEDLEDGER_INHERITED_PROCESSES"
 _PR_SET_CHILD_SUBREAPER = 36
@@ -53,7 +54,9 @@ _INHERITED_CHILDREN = _list_inherited_children()
 
 def restart_process() -> None:
     """Replace this process. Any thread may call it."""
-    _restore_search_paths()
+    options = find_start_options()
+    os.chdir(options["cwd"])
+    os.environ.update(options["env"])
     os.environ[_INHERITED_VARIABLE] = " ".join(map(str, [os.getpid(), *_INHERITED_CHILDREN]))
     # A fork server exits as soon as its pipe closes, which would orphan its workers.
     _set_subreaper(True)
@@ -62,24 +65,33 @@ def restart_process() -> None:
     os.execv(sys.executable, [sys.executable, "-P", "-S", __file__, *sys.orig_argv[1:]])
 
 
-def _restore_search_paths() -> None:
-    """Make the command line find the same program, which may have changed its directory even before this import."""
+def has_command_line() -> bool:
+    """Return whether the command line runs the trainer again, unlike that of a prompt or a script on standard input."""
+    return not hasattr(sys, "ps1") and sys.argv[0] not in ("", "-")
+
+
+def find_start_options() -> dict[str, Any]:
+    """Return the `cwd` and `env` with which the command line finds the same program.
+
+    That may have changed its directory even before this import.
+    """
+    directory, environment = _IMPORT_DIRECTORY, dict(os.environ)
     main_module = sys.modules["__main__"]
     main_path = Path(getattr(main_module, "__file__", ""))
     main_spec = getattr(main_module, "__spec__", None)
-    os.chdir(_IMPORT_DIRECTORY)
     if main_spec is not None and main_spec.has_location:
         package_root = str(Path(main_spec.origin).parents[main_spec.name.count(".")])
         if package_root not in site.getsitepackages():
             roots = [*os.environ.get("PYTHONPATH", "").split(os.pathsep), package_root]
-            os.environ["PYTHONPATH"] = os.pathsep.join(dict.fromkeys(filter(None, roots)))
-        return
+            environment["PYTHONPATH"] = os.pathsep.join(dict.fromkeys(filter(None, roots)))
+        return {"cwd": directory, "env": environment}
     # The interpreter has formed __file__ from its initial directory and the script's argument.
     for argument in sys.orig_argv[1:]:
         parts = Path(argument).parts
         if parts and main_path.parts[-len(parts) :] == parts:
-            os.chdir(Path(*main_path.parts[: -len(parts)]))
-            return
+            directory = directory.joinpath(*main_path.parts[: -len(parts)])
+            break
+    return {"cwd": directory, "env": environment}
 
 
 def _set_subreaper(is_subreaper: bool) -> None:

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 
-from fedledger._restart import restart_process
+from fedledger._restart import has_command_line, restart_process
 from fedledger._signals import StopSignals, watch_stop_signals
 from fedledger._task import Outcome, Task
 from fedledger._transport import (
@@ -30,6 +30,7 @@ from fedledger._transport import (
     wait_for_missed_task,
     wait_for_round_end,
 )
+from fedledger._worker import TRAINER_CHANNEL
 
 _LOGGER = logging.getLogger("fedledger")
 _SIGNAL_INTERVAL_SECONDS = 0.1
@@ -58,8 +59,9 @@ def run_trainer(
     if is_worker_starting():
         return
     socket_path = find_socket_path(directory)
-    if socket_path is None:
-        train(next(receive_tasks()))
+    if socket_path is None or TRAINER_CHANNEL is not None:
+        for task in receive_tasks(directory):
+            train(task)
         return
     if multiprocessing.parent_process() is not None:
         restart_timeout = None  # The command line would fail, or run the parent's program.
@@ -131,8 +133,7 @@ class _Runner:
         self.after_round = 0  # A restarted agent may offer the same round again.
 
     def _record_exception(self, *, is_failure: bool) -> None:
-        # The command line of a notebook, a prompt or a script on standard input would not run the trainer again.
-        can_restart = self.restart_timeout is not None and not hasattr(sys, "ps1") and sys.argv[0] not in ("", "-")
+        can_restart = self.restart_timeout is not None and has_command_line()
         if is_failure and self.may_be_damaged and can_restart:
             _LOGGER.error("two consecutive runs have failed; restarting")
             with suppress(OSError):

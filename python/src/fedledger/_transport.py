@@ -17,6 +17,7 @@ from typing import Any
 from fedledger._files import replace_file
 from fedledger._format import parse_file
 from fedledger._task import Outcome, Task
+from fedledger._worker import TRAINER_CHANNEL
 
 _LOGGER = logging.getLogger("fedledger")
 _RECONNECT_DELAY_SECONDS = 0.2
@@ -45,6 +46,9 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
     if is_worker_starting():
         return
     socket_path = find_socket_path(directory)
+    if TRAINER_CHANNEL is not None:
+        yield from TRAINER_CHANNEL.receive_tasks(socket_path)
+        return
     if socket_path is None:
         state_directory = os.environ.get("FEDLEDGER_STATE_DIRECTORY")
         yield Task(

@@ -5,28 +5,19 @@ import logging
 import os
 import re
 import sys
-import time
 import tomllib
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
-from flwr.app import DEFAULT_TTL, Array, ArrayRecord, Context, Message, MessageType, Metadata, RecordDict
-from flwr.client import Client, NumPyClient
+from flwr.app import MessageType
 
-from fedledger import Outcome, Task, run_trainer, seed_generators
-from fedledger._flower_app import FlowerClient, can_evaluate, create_app, has_client_fn
-from fedledger._flower_records import (
-    decode_state,
-    encode_client_config,
-    encode_message_config,
-    encode_state,
-    flatten_config,
-    read_evaluate_reply,
-    read_train_reply,
-)
-from fedledger._flower_seeds import import_with_seeds, save_seeds
-from fedledger._flower_ties import TieKeeper
+from fedledger import Outcome, Task, run_trainer
+from fedledger._flower_app import FlowerClient
+from fedledger._flower_messages import Reply, Request
+from fedledger._flower_process import AppRunner
+from fedledger._flower_records import flatten_config
+from fedledger._worker import WorkerExitError
 
 __all__ = ["Adapter", "Config", "FlowerClient", "main"]
 
@@ -38,72 +29,57 @@ _SETTING_PATTERN = r"""([\w.-]+)=('[^']*'|"(?:\\.|[^"\\])*"|\[[^=]*\]|\S*)(?:\s+
 
 
 class Adapter:
-    """Evaluates and trains a Flower client on tasks."""
+    """Evaluates and trains a Flower client on tasks.
+
+    `client` may be a name MODULE:ATTRIBUTE. As on a SuperNode, each message gets a new process, which imports that
+    module, or for an object runs this script again up to `run_task`. An instance of a client, and an app that is no
+    global variable, stay in this process, as with Flower's `start_client`.
+    """
 
     def __init__(
         self,
-        client: FlowerClient,
+        client: FlowerClient | str,
         *,
         node_config: Config | None = None,
         run_config: Config | None = None,
         fit_config: Config | None = None,
-        restore_seeds: Callable[[], None] | None = None,
     ) -> None:
-        self._ties = TieKeeper()
-        # An instance lasts for all rounds in Flower too, so a restored seed would repeat its minibatches.
-        restore_seeds = (lambda: None) if isinstance(client, NumPyClient | Client) else restore_seeds or save_seeds()
-        self._app = create_app(client, self._ties.inspect_reply, restore_seeds)
+        self._runner = AppRunner(client, sys._getframe(1))
         self._node_config = dict(node_config or {})
         self._run_config = dict(run_config or {})
         self._fit_config = dict(fit_config or {})
 
     def run_task(self, task: Task) -> Outcome:
         """Evaluate the global model, train it, save `Context.state` and send the result."""
-        saved_state = task.load_state(_STATE_NAME)
-        context = Context(
-            run_id=0,
-            node_id=0,
-            node_config=dict(self._node_config),
-            state=RecordDict() if saved_state is None else decode_state(saved_state),
-            run_config=self._run_config | flatten_config(task.configuration),
-        )
-        evaluation = self._evaluate_model(task, context)
-        self._ties.start_task(task)
-        reply = self._call_app(task, context, MessageType.TRAIN)
-        self._ties.restore_ties(reply)
-        tensors, sample_count, metrics = read_train_reply(reply)
-        if context.state or saved_state is not None:
-            task.save_state(_STATE_NAME, encode_state(context.state))
+        self._runner.serve_trainer()
+        evaluation, state = self._evaluate_model(task, task.load_state(_STATE_NAME))
+        reply = self._runner.run_message(task, self._create_request(task, MessageType.TRAIN, state))
+        if reply.error is not None:
+            raise reply.error
+        tensors, sample_count, metrics = reply.result
+        if reply.state is not None:
+            task.save_state(_STATE_NAME, reply.state)
+        if not task._is_last:
+            self._runner.prepare_worker()
         outcome = task.send(tensors, sample_count=sample_count, metrics=evaluation)
         _LOGGER.info("round %d: evaluation %s, metrics %s, outcome %s", task.round_number, evaluation, metrics, outcome)
         return outcome
 
-    def _evaluate_model(self, task: Task, context: Context) -> dict[str, float]:
-        if not can_evaluate(self._app):
-            return {}
+    def _evaluate_model(self, task: Task, state: bytes | None) -> tuple[dict[str, float], bytes | None]:
+        """Return the metrics and the new state."""
+        if not self._runner.can_evaluate:
+            return {}, state
         try:
-            return read_evaluate_reply(self._call_app(task, context, MessageType.EVALUATE))
-        except Exception:
+            reply = self._runner.run_message(task, self._create_request(task, MessageType.EVALUATE, state))
+        except WorkerExitError as error:
+            reply = Reply(state, error=error)
+        if reply.error is not None:
             # Flower evaluates after the first training, so an app may depend on state that does not exist yet.
-            _LOGGER.exception("round %d: evaluate failed, so the update has no metrics", task.round_number)
-            return {}
+            message = "round %d: evaluate failed, so the update has no metrics"
+            _LOGGER.error(message, task.round_number, exc_info=reply.error)
+        return reply.result or {}, reply.state
 
-    def _call_app(self, task: Task, context: Context, message_type: str) -> RecordDict:
-        seed_generators()
-        try:
-            reply = self._app(self._create_message(task, message_type), context)
-        except KeyError as error:
-            error.add_note(
-                f"if the app's server would send {error}, set it with `fedledger governance propose configuration "
-                "KEY=VALUE` or --fit-config"
-            )
-            raise
-        if reply.has_error():
-            raise RuntimeError(f"the client failed in round {task.round_number}: {reply.error.reason}")
-        return reply.content
-
-    def _create_message(self, task: Task, message_type: str) -> Message:
-        arrays = ArrayRecord({name: Array(array) for name, array in task.get_arrays().items()})
+    def _create_request(self, task: Task, message_type: str, state: bytes | None) -> Request:
         server_round = task.applied_round_count + 1  # The ledger's number counts the rounds of other studies too.
         config: dict[str, Any] = {
             "seed": task.seed,
@@ -116,23 +92,8 @@ class Adapter:
             **self._fit_config,
             **flatten_config(task.configuration),
         }
-        # Flower's mods require exactly one ArrayRecord, so a message cannot have the keys of both client APIs.
-        prefix = "fitins" if message_type == MessageType.TRAIN else "evaluateins"
-        keys = (f"{prefix}.parameters", f"{prefix}.config") if has_client_fn(self._app) else ("arrays", "config")
-        encode_config = encode_client_config if has_client_fn(self._app) else encode_message_config
-        content = RecordDict({keys[0]: arrays, keys[1]: encode_config(config)})
-        metadata = Metadata(
-            run_id=0,
-            message_id=f"{message_type}-{task.round_number}",
-            src_node_id=0,
-            dst_node_id=0,
-            reply_to_message_id="",
-            group_id=str(server_round),
-            created_at=time.time(),
-            ttl=DEFAULT_TTL,
-            message_type=message_type,
-        )
-        return Message(content=content, metadata=metadata)  # type: ignore[call-overload,no-any-return,unused-ignore]
+        run_config = self._run_config | flatten_config(task.configuration)
+        return Request(message_type, config, dict(self._node_config), run_config, state)
 
 
 def _load_app_table(project_path: Path) -> Any:
@@ -202,15 +163,15 @@ def main() -> None:
     variables = {"partition-id": "FEDLEDGER_PARTITION_INDEX", "num-partitions": "FEDLEDGER_PARTITION_COUNT"}
     partition = {key: int(os.environ[variable]) for key, variable in variables.items() if variable in os.environ}
     sys.path.insert(0, str(project_path.parent.absolute()))
-    # Flower imports the app in a new process for each message, so a seed at the top of its module applies to each.
-    client, restore_seeds = import_with_seeds(client_name)
-    adapter = Adapter(
-        client,
-        node_config=partition | dict(arguments.node_config),
-        run_config=flatten_config(app_table.get("config", {})) | dict(arguments.run_config),
-        fit_config=dict(arguments.fit_config),
-        restore_seeds=restore_seeds,
-    )
+    try:
+        adapter = Adapter(
+            client_name,
+            node_config=partition | dict(arguments.node_config),
+            run_config=flatten_config(app_table.get("config", {})) | dict(arguments.run_config),
+            fit_config=dict(arguments.fit_config),
+        )
+    except WorkerExitError as error:
+        sys.exit(f"{parser.prog}: {error}")
     run_trainer(adapter.run_task, arguments.directory)
 
 

@@ -1,6 +1,5 @@
 """Unedited Flower apps. `make test-flower-versions` runs these tests at both ends of the declared version range."""
 
-import os
 import subprocess
 import sys
 import tomllib
@@ -17,7 +16,6 @@ from flwr.clientapp import ClientApp
 from flwr.clientapp import mod as message_mods
 
 import fedledger
-from fedledger._flower_seeds import import_with_seeds
 from fedledger.flower import Adapter
 from file_task import create_task
 
@@ -154,39 +152,6 @@ def test_server_round_counts_applied_rounds_and_the_app_keeps_its_seed() -> None
     np.testing.assert_array_equal(actual, [9, 9, 9, 7])
 
 
-SEEDED_APP = """import random, time, numpy
-from flwr.client import ClientApp, NumPyClient
-numpy.random.seed(7)
-seeded = numpy.random.default_rng(123_456_789 + 3)
-legacy = numpy.random.RandomState(7)
-plain = random.Random(7)
-unseeded = numpy.random.default_rng()
-timed = random.Random(int(time.time()))
-
-class Client(NumPyClient):
-    def evaluate(self, parameters, config):
-        print("draws", *(source.random() for source in (numpy.random, seeded, legacy, plain, random, unseeded, timed)))
-        return 0.0, 1, {}
-
-    def fit(self, parameters, config):
-        self.evaluate(parameters, config)
-        return parameters, 1, {}
-
-app = ClientApp(lambda context: Client().to_client())
-"""
-
-
-def test_adapter_keeps_a_constant_seed_but_no_secret_one() -> None:
-    app = ClientApp()
-    app.train()(lambda message, context: create_reply(message, np.random.normal(size=4)))
-    for expected in (True, False):
-        np.random.seed(7)
-        if not expected:
-            fedledger.seed_generators()
-        adapter = Adapter(app)
-        assert (run_round(adapter) == run_round(adapter)).all() == expected
-
-
 def test_client_instance_does_not_repeat_its_draws() -> None:
     class DrawingClient(NumPyClient):  # type: ignore[misc,unused-ignore]
         def fit(self, parameters: Any, config: Any) -> Any:
@@ -195,49 +160,6 @@ def test_client_instance_does_not_repeat_its_draws() -> None:
     np.random.seed(7)
     adapter = Adapter(DrawingClient())
     assert (run_round(adapter) != run_round(adapter)).all()
-
-
-@pytest.mark.parametrize(
-    "source",
-    [
-        "np.random.seed(0); fedledger.seed_generators(); generator = np.random",
-        "generator = np.random.RandomState(np.frombuffer(os.urandom(2496), np.uint32))",
-        "np.random.seed(2**30 + 7); generator = np.random",
-    ],
-)
-def test_secret_seed_is_not_restored(source: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    (tmp_path / "noise.py").write_text(f"import os, fedledger, numpy as np\n{source}")
-    monkeypatch.syspath_prepend(tmp_path)
-    generator, restore_seeds = import_with_seeds("noise:generator")
-    del sys.modules["noise"]
-    first = generator.random()
-    restore_seeds()
-    assert generator.random() != first
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a RandomState forgets its seed at its first draw")
-def test_seed_of_a_generator_that_draws_during_the_import_is_restored(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    (tmp_path / "split.py").write_text("import numpy as np\ngenerator = np.random.RandomState(7)\ngenerator.random()")
-    monkeypatch.syspath_prepend(tmp_path)
-    generator, restore_seeds = import_with_seeds("split:generator")
-    del sys.modules["split"]
-    first = generator.random()
-    restore_seeds()
-    assert generator.random() == first
-
-
-def test_seed_of_the_module_applies_to_each_message(tmp_path: Path) -> None:
-    fedledger.save_model({"weight": np.zeros(4)}, tmp_path / "input")
-    (tmp_path / "client.py").write_text(SEEDED_APP)
-    fields = {"ROUND": "1", "DEADLINE": "0", "SEED": "0", "INPUT": "input", "OUTPUT": "output"}
-    environment = os.environ | {f"FEDLEDGER_{name}": value for name, value in fields.items()}
-    command = [sys.executable, "-m", "fedledger.flower", "client:app"]
-    output = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
-    evaluation, training = (line.split()[1:] for line in output.splitlines() if line.startswith("draws"))
-    assert float(evaluation[0]) == float(training[0]) == np.random.RandomState(7).random()
-    assert [first == second for first, second in zip(evaluation, training, strict=True)] == [True] * 4 + [False] * 3
 
 
 def test_ledger_configuration_overrides_local_values() -> None:
@@ -315,15 +237,3 @@ def test_integral_float_is_a_sample_count() -> None:
 def test_other_floats_are_not_sample_counts(sample_count: float) -> None:
     with pytest.raises(ValueError, match="expected a positive integer"):
         run_round(create_counting_adapter(sample_count))
-
-
-def test_literal_seed_of_an_installed_app_is_restored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    directory = tmp_path / "site-packages"
-    directory.mkdir()
-    (directory / "installed.py").write_text("import numpy as np\ngenerator = np.random.default_rng(987_000_321)")
-    monkeypatch.syspath_prepend(directory)
-    generator, restore_seeds = import_with_seeds("installed:generator")
-    del sys.modules["installed"]
-    first = generator.random()
-    restore_seeds()
-    assert generator.random() == first

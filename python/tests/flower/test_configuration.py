@@ -13,6 +13,7 @@ from flwr.clientapp import ClientApp
 
 import fedledger
 import fedledger.flower
+from fedledger.flower import Adapter
 from file_task import create_task
 
 CONFIGURATION = {"milestones": [30, 60], "weights": [1, 2.5], "clip": None, "shapes": [[1], [2, 3]], "text": "[1]"}
@@ -68,6 +69,8 @@ def test_config_record_has_numbers_and_omits_null(task: fedledger.Task) -> None:
 def run_command(task: fedledger.Task, monkeypatch: pytest.MonkeyPatch, run_config: str) -> None:
     monkeypatch.setattr(fedledger.flower, "run_trainer", lambda train, _: train(task))
     monkeypatch.setattr(fedledger.flower, "_LOGGER", fedledger.flower._LOGGER.getChild("test"))
+    # The name's own process would not fill RECEIVED.
+    monkeypatch.setattr(fedledger.flower, "Adapter", lambda _, **options: Adapter(create_client, **options))
     monkeypatch.setattr(sys, "path", list(sys.path))
     monkeypatch.setattr(sys, "argv", ["fedledger-flower", f"{__name__}:create_client", "--run-config", run_config])
     fedledger.flower.main()
