@@ -224,6 +224,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Several rows of one patient counted unless an option named the ID column](bug-repeated-patients-needed-an-option.md) | |
+| [The metrics `val` and `val/acc` ended the MLflow tracker](bug-mlflow-file-store-names.md) | |
+| [The macOS wheel's tag ignored the toolchain](bug-macos-wheel-tag.md) | |
+| [The Flower adapter guessed which seeds are constant](bug-flower-seeds-were-guessed.md) | |
+| [`send_patient_steps` failed on complex parameters](bug-complex-parameters-of-patient-steps.md) | |
+| [The code 250 counted as the category 250.00](bug-codes-matched-by-their-value.md) | |
 | [The ledger missed what only the agents had spent](bug-ledger-missed-the-agents-budgets.md) | |
 | [Two aggregates of a cohort gave one workstation's score](bug-cohort-exposed-a-score.md) | |
 | [An idle standby never got a model that its validator withheld](bug-idle-standby-never-gets-a-withheld-model.md) | |
