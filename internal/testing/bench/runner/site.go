@@ -198,12 +198,11 @@ func (site *site) waitForResult(ctx context.Context, progress *monitor.Monitor, 
 	})
 }
 
-// isStandbyWithoutSource reports whether index is a standby that shares its hospital's partition to the end, or whose
-// validator withholds data. While no client waits, a standby asks only its own validator for the model.
+// isStandbyWithoutSource reports whether index is a standby that shares its hospital's partition to the end.
 func (site *site) isStandbyWithoutSource(index int) bool {
 	hospital, isStandby := localcluster.SplitIndex(index)
 	return isStandby && slices.ContainsFunc(site.injector.GetFaults(hospital), func(fault record.Fault) bool {
-		return fault.Kind == scenario.WithholdData || fault.Kind == scenario.Partition && fault.EndedAt.IsZero()
+		return fault.Kind == scenario.Partition && fault.EndedAt.IsZero()
 	})
 }
 
