@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [`foundation-late` on many machines](runs-with-spread-arrivals.md) | |
 | [Review of the tests that changed with protocol 6](review-of-tests-changed-for-protocol-6.md) | |
 | [Wrong model files that still pass](model-files-that-pass.md) | |
 | [Simulating deletions, halts and changes of studies](simulating-changes-of-studies.md) | |
