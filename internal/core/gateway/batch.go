@@ -32,16 +32,24 @@ type batch struct {
 	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
 	firstSignedAt time.Time
+	sealedAt      time.Time
+	// hasUnresponsiveMember is set once a submission has failed to countersign a replacement.
+	hasUnresponsiveMember bool
 }
 
 func newBatch(sealer *sealer, sealed *bundle) content {
 	sealed.state = bundleSumming
-	if last := sealer.bundles.findLastBatch(sealed.hospital); last != nil {
+	if sealed.replaced != nil {
+		sealed.parent = sealed.replaced.parent
+	} else if last := sealer.bundles.findLastBatch(sealed.hospital); last != nil {
 		sealed.parent = last.bundle
 	}
 	countersignatures := make([]*protocol.Countersignature, len(sealed.submissions))
 	evidence := make([]*layerproof.Evidence, len(sealed.submissions))
-	return &batch{bundle: sealed, sealer: sealer, countersignatures: countersignatures, evidence: evidence}
+	return &batch{
+		bundle: sealed, sealer: sealer, countersignatures: countersignatures, evidence: evidence,
+		sealedAt: sealer.Host.Now(),
+	}
 }
 
 func getBatch(sealed *bundle) *batch { return sealed.content.(*batch) }
@@ -134,6 +142,9 @@ func (batch *batch) updatePreparation() {
 	}
 	sealer := batch.sealer
 	expiresAt := getLater(batch.computeExpiry(), batch.computeOverloadExpiry())
+	if batch.abandonReplacement(expiresAt) {
+		return
+	}
 	batch.blameUnresponsiveSubmissions(expiresAt)
 	switch {
 	case batch.hasUnusableSubmission():
@@ -213,6 +224,11 @@ func (batch *batch) startAssembly() {
 		}
 		outgoing := encoded.assembleDelivery(sealer.Round, manifest, evidence, fragmentDigests)
 		return func() {
+			if batch.isReplacedBatchComplete() {
+				sealer.bundles.endBundle(batch.bundle)
+				return
+			}
+			batch.cancelReplacedBatch()
 			batch.digest = outgoing.subject
 			batch.uploads = nil
 			sealer.deliverer.startDelivery(batch.bundle, outgoing)

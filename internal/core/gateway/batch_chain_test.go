@@ -108,7 +108,7 @@ func delayAcknowledgements(cluster *nodetest.Cluster, delay time.Duration) {
 
 // listBatchSizes returns the member count of each certified batch of gateway 0.
 func listBatchSizes(cluster *nodetest.Cluster) (sizes []int) {
-	for _, manifest := range cluster.ListCertifiedBatches(1) {
+	for _, manifest := range cluster.ListCertifiedBatches(cluster.Workstations[0].GetRound()) {
 		if manifest.Commitment.Gateway == 0 {
 			sizes = append(sizes, len(manifest.Commitment.Members))
 		}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/transfer"
@@ -15,6 +17,8 @@ type bundle struct {
 	content     content
 	// parent is the batch that this one extends, or nil. A validator acknowledges a child only if it holds the parent.
 	parent *bundle
+	// replaced, if not nil, is a batch in transit whose submissions this one has too, until bundleDelivering.
+	replaced *bundle
 	// draftDisperser, if not nil, has started to send the shards before bundleDelivering.
 	draftDisperser *transfer.Disperser
 	// delivery is set from bundleDelivering on.
@@ -37,13 +41,19 @@ func (sealed *bundle) isDelivered() bool {
 	return sealed.state == bundleDelivering || sealed.state == bundleBlocked || sealed.state == bundleFinalized
 }
 
-// releaseSubmissions makes the submissions of sealed that are not dropped ready again.
+// releaseSubmissions makes the submissions of sealed that are not dropped ready again, or returns them to the
+// batch that it was to replace. Those that its own replacement has taken stay there.
 func (sealed *bundle) releaseSubmissions() {
 	for _, submission := range sealed.submissions {
-		if submission.state == submissionSealed {
+		switch {
+		case submission.bundle != sealed:
+		case sealed.replaced != nil && slices.Contains(sealed.replaced.submissions, submission):
+			submission.bundle = sealed.replaced
+		default:
 			submission.setState(submissionReady)
 			submission.bundle = nil
 		}
 	}
 	sealed.submissions = nil
+	sealed.replaced = nil
 }

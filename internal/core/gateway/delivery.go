@@ -73,7 +73,7 @@ type deliverer struct {
 // startDraftDelivery sends the shards of sealed while its submissions countersign. A validator keeps one draft of this
 // gateway, so only the own chain has them. Faulty workstations can make the link carry at most one in vain.
 func (deliverer *deliverer) startDraftDelivery(sealed *bundle, encoded *draft) {
-	if deliverer.bundles.hasWastedDraft || deliverer.isRemote(sealed.hospital) ||
+	if deliverer.bundles.hasWastedDraft || deliverer.isRemote(sealed.hospital) || sealed.replaced != nil ||
 		!deliverer.Round.Committee.HasValidator(deliverer.Hospital) || deliverer.Relays.IsUseful(deliverer) {
 		return
 	}

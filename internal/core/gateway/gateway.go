@@ -54,6 +54,7 @@ func New(config Config) *Gateway {
 	slots := &slotCounter{
 		environment: shared, bundles: bundles, deliveries: map[wire.Digest]Account{},
 		earlierSlotCounts: map[Account]int{}, isExhausted: map[Account]bool{},
+		replacedCommitments: map[wire.Digest]*protocol.BatchCommitment{},
 	}
 	storage := &uploadStorage{
 		environment: shared, submissions: submissions, bundles: bundles,
@@ -74,6 +75,7 @@ func New(config Config) *Gateway {
 	if config.Phase == protocol.PhaseSubmit {
 		sealer.newContent = newBatch
 		sealer.maxBundleSize = membership.MaxBatchSize
+		sealer.slowestSendTime = computeSlowestSendTime(config.Round, config.Roster)
 	}
 	gateway := &Gateway{
 		environment: shared, submissions: submissions, bundles: bundles, slots: slots, storage: storage,

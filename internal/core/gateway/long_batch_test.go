@@ -35,11 +35,20 @@ func TestSealingOfABatchThatOutlastsTheGracePeriod(t *testing.T) {
 
 func TestPauseOfALongBatchFollowsTheTimeOfTheRequests(t *testing.T) {
 	const second = time.Second
-	for arrival, expected := range map[time.Duration]time.Duration{0: 5 * second, 20 * second: 10 * second} {
+	for _, test := range []struct {
+		arrival, expected time.Duration
+		updateCount       int
+	}{
+		{0, 5 * second, 20}, {20 * second, 10 * second, 20},
+		// The slots suffice to replace the batch for each missing workstation.
+		{0, 5 * second, 38}, {20 * second, 5 * second, 38},
+	} {
 		cluster := startHospital(t, usePhaseLength(8*time.Minute))
 		cluster.Validators[0].LinkRates.Send = computeRate(160 * second)
-		if actual := runArrivals(cluster, listTimes(38, arrival, 0)); actual.Truncate(second) != expected {
-			t.Errorf("after requests at %v the receipts took %v, expected %v", arrival, actual, expected)
+		actual := runArrivals(cluster, listTimes(test.updateCount, test.arrival, 0))
+		if actual.Truncate(second) != test.expected {
+			t.Errorf("after %d requests at %v the receipts took %v, expected %v",
+				test.updateCount, test.arrival, actual, test.expected)
 		}
 	}
 }

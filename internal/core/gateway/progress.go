@@ -12,11 +12,17 @@ func (gateway *Gateway) ListTransfers() (transfers []protocol.TransferProgress) 
 			continue
 		}
 		progress := protocol.TransferProgress{Subject: protocol.TransferBatch}
-		progress.DoneBytes, progress.TotalBytes = gateway.Relays.GetProgress(sealed.delivery.subject)
-		if progress.TotalBytes == 0 {
-			progress.DoneBytes, progress.TotalBytes = sealed.delivery.disperser.GetProgress()
-		}
+		progress.DoneBytes, progress.TotalBytes = gateway.getSentBytes(sealed.delivery)
 		transfers = append(transfers, progress)
 	}
 	return transfers
+}
+
+// getSentBytes returns how much of outgoing has left for the relays, or else for a quorum.
+func (environment *environment) getSentBytes(outgoing *delivery) (sentBytes, totalBytes int) {
+	sentBytes, totalBytes = environment.Relays.GetProgress(outgoing.subject)
+	if totalBytes == 0 {
+		return outgoing.disperser.GetProgress()
+	}
+	return sentBytes, totalBytes
 }

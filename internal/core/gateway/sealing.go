@@ -23,6 +23,8 @@ type sealer struct {
 	// newContent and maxBundleSize depend on the phase.
 	newContent    func(*sealer, *bundle) content
 	maxBundleSize int
+	// slowestSendTime is the result of computeSlowestSendTime.
+	slowestSendTime time.Duration
 	// hintedCount is the number of check-ins that were delivered with hints.
 	hintedCount int
 }
@@ -64,6 +66,8 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		ready = fitting
 		rule.maxSize = min(rule.maxSize, len(fitting)) // The batch is full.
 	}
+	replaced := sealer.selectReplacedBatch(rule, ready, waiting)
+	rule.isDispersing = rule.isDispersing && replaced == nil
 	sealTime, isScheduled := rule.computeSealTime(waiting)
 	if !isScheduled {
 		return false
@@ -75,7 +79,7 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 		sealer.RequestUpdate(sealTime.Sub(now))
 		return false
 	}
-	sealer.sealSubmissions(hospital, ready[:min(len(ready), rule.maxSize)])
+	sealer.sealSubmissions(hospital, ready[:min(len(ready), rule.maxSize)], replaced)
 	return true
 }
 
@@ -94,13 +98,20 @@ func (sealer *sealer) hasTimeForPartialBatch() bool {
 	return queueTime+ComputeCutoffLead(sealer.Round, sendRate, sealer.Peers) < deadline.Sub(sealer.Host.Now())
 }
 
-func (sealer *sealer) sealSubmissions(hospital identity.HospitalIndex, submissions []*Submission) {
-	slices.SortFunc(submissions, func(left, right *Submission) int {
+// sealSubmissions starts a bundle of ready, and of the submissions of replaced unless that is nil.
+func (sealer *sealer) sealSubmissions(hospital identity.HospitalIndex, ready []*Submission, replaced *batch) {
+	sealed := &bundle{hospital: hospital, submissions: ready}
+	for _, submission := range ready {
+		submission.setState(submissionSealed)
+	}
+	if replaced != nil {
+		sealed.replaced = replaced.bundle
+		sealed.submissions = slices.Concat(ready, replaced.submissions)
+	}
+	slices.SortFunc(sealed.submissions, func(left, right *Submission) int {
 		return cmp.Compare(left.workstation, right.workstation)
 	})
-	sealed := &bundle{hospital: hospital, submissions: submissions}
-	for _, submission := range submissions {
-		submission.setState(submissionSealed)
+	for _, submission := range sealed.submissions {
 		submission.bundle = sealed
 	}
 	sealer.submissions.histories[hospital].hasBundle = true
@@ -121,7 +132,9 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		slotTime:      graceEnd.Sub(start) / time.Duration(limit),
 		minPause:      sealer.TimeoutFactor.Scale(maxLag),
 		maxSize:       sealer.maxBundleSize,
+		deadline:      deadline,
 		graceEnd:      graceEnd,
+		slotLimit:     limit,
 		freeSlotCount: freeSlotCount,
 		isDue:         sealer.isDue() && !sealer.submissions.isCollectingCheckIns(hospital, freeSlotCount),
 	}
@@ -149,6 +162,18 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	// Every validator receives every batch, so the interval grows with the number of hospitals.
 	budget := min(limit, max(1, sealer.getAccount(hospital).GetBudget(sealer.Round)))
 	rule.interval = rule.interval * time.Duration(limit) / time.Duration(budget)
+	effectiveRate := sealer.getEffectiveSendRate()
+	rule.transitTime = computeBatchTime(sealer.Round, effectiveRate, sealer.Peers)
+	// The grace period leaves time for the draft, and for the validators to exchange their sums before the deadline.
+	rule.lastStart = deadline.Add(-rule.transitTime - sealer.getGracePeriod())
+	boundTime := sealer.bounds.GetBatchTime(&sealer.Round.Membership.Hospitals[sealer.Hospital])
+	rule.lastSlotAt = getEarlier(deadline, graceEnd.Add(2*boundTime-rule.batchTime))
+	if !sealer.isRemote(hospital) {
+		rule.maxReplacementDelay = max(rule.interval, boundTime) + boundTime
+		bottleneckTime := max(sealer.slowestSendTime, rule.transitTime)
+		rule.maxPause = max(minSealInterval, bottleneckTime-computeSendTime(sealer.Round, effectiveRate))
+		rule.slackTime = min(max(0, sealer.slowestSendTime-rule.transitTime), boundTime)
+	}
 	last := sealer.bundles.findLastBatch(hospital)
 	rule.isDispersing = last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0
 	return rule

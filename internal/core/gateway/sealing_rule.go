@@ -51,11 +51,23 @@ type sealingRule struct {
 	// for check-ins.
 	sendTime, batchTime time.Duration
 	// graceEnd is the end of the grace period.
-	graceEnd time.Time
+	deadline, graceEnd time.Time
 	// cutoff is zero unless batchTime exceeds the grace period. Such a batch waits up to longPause for a request.
-	cutoff        time.Time
-	longPause     time.Duration
-	freeSlotCount int
+	cutoff    time.Time
+	longPause time.Duration
+	// transitTime is batchTime with the relays that the gateway uses. A batch that is sealed after lastStart delays the
+	// close.
+	transitTime time.Duration
+	lastStart   time.Time
+	// lastSlotAt is the deadline, or earlier if a batch would then outlast the bound.
+	lastSlotAt time.Time
+	// slackTime is how much longer than transitTime the round's slowest hospital needs for a batch.
+	slackTime time.Duration
+	// maxPause is how much faster the own uplink is than the round's bottleneck. It is 0 for remote hospitals.
+	maxPause time.Duration
+	// A batch is replaced only while its oldest update is younger than maxReplacementDelay.
+	maxReplacementDelay      time.Duration
+	slotLimit, freeSlotCount int
 	// isDispersing reports that a quorum has yet to acknowledge the hospital's previous batch.
 	isDue, isDispersing bool
 }
@@ -103,7 +115,20 @@ func (rule sealingRule) computeLongBatchSealTime(waiting backlog) time.Time {
 		pause := min(rule.longPause, max(minSealInterval, waiting.lastRequestAt.Sub(rule.origin)/2))
 		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(max(rule.computePause(waiting), pause)))
 	}
+	// The round waits for its slowest hospital anyway, and an earlier batch would use the downlinks of all validators.
+	sealTime = getLater(sealTime, getEarlier(waiting.firstRequestAt.Add(rule.slackTime), rule.lastStart))
+	if waiting.arrivingCount == 0 && rule.hasSlotForEach(waiting) && rule.maxPause > 0 {
+		// If the missing workstations have dropped out, longer waits would delay the close and the last receipt.
+		// If they arrive, the batch is replaced.
+		sealTime = getEarlier(sealTime, getLater(rule.lastStart, waiting.lastRequestAt.Add(rule.minPause)))
+		sealTime = getEarlier(sealTime, waiting.lastRequestAt.Add(rule.maxPause))
+	}
 	return getEarlier(sealTime, rule.getLatestSealTime(waiting.oldestReadyAt))
+}
+
+// hasSlotForEach reports whether the slots suffice for this batch and one more for each further workstation.
+func (rule sealingRule) hasSlotForEach(waiting backlog) bool {
+	return waiting.arrivingCount+waiting.missingCount < rule.freeSlotCount
 }
 
 // computeLongestWait returns for how long an update may wait for others, apart from the wait for a slot.
@@ -111,7 +136,7 @@ func (rule sealingRule) computeLongestWait() time.Duration {
 	if rule.cutoff.IsZero() {
 		return rule.interval
 	}
-	return max(rule.interval, rule.batchTime) + rule.batchTime
+	return max(max(rule.interval, rule.batchTime)+rule.batchTime, rule.maxReplacementDelay)
 }
 
 // getLatestSealTime returns the last time at which a batch crosses the link within the grace period. For a submission
@@ -127,7 +152,11 @@ func (rule sealingRule) getLatestSealTime(readyAt time.Time) time.Time {
 // evenly, and the last one credits every update that can still be credited. So however many bundles the pauses have
 // caused, no submission waits for more than 2·slotTime.
 func (rule sealingRule) computeAccrualTime(readyAt time.Time) time.Time {
-	return rule.getLatestSealTime(readyAt).Add(-2 * rule.slotTime * time.Duration(rule.freeSlotCount-1))
+	accruesAt := rule.getLatestSealTime(readyAt).Add(-2 * rule.slotTime * time.Duration(rule.freeSlotCount-1))
+	if rule.freeSlotCount <= 1 {
+		return getLater(accruesAt, rule.lastSlotAt)
+	}
+	return accruesAt
 }
 
 // computePause returns the time without a request after which the missing workstations are presumed to have dropped

@@ -97,6 +97,8 @@ type slotCounter struct {
 	bundles *bundleList
 	// deliveries holds the account of each delivered subject.
 	deliveries map[wire.Digest]Account
+	// replacedCommitments holds those of the deliveries that were canceled for a replacement.
+	replacedCommitments map[wire.Digest]*protocol.BatchCommitment
 	// earlierSlotCounts holds, from the first delivery of an account on, the slots that were used before a restart.
 	earlierSlotCounts map[Account]int
 	// isExhausted marks the accounts that the validators say are spent.
@@ -118,7 +120,7 @@ func (slots *slotCounter) countFreeSlots(hospital identity.HospitalIndex) int {
 	usage := account.NewUsage(slots.Round)
 	for subject, charged := range slots.deliveries {
 		if charged == account {
-			usage.Add(slots.Progress.GetVerdict(subject) == round.VerdictRejected)
+			usage.Add(slots.isRejected(subject))
 		}
 	}
 	for _, sealed := range slots.bundles.live {
@@ -128,6 +130,15 @@ func (slots *slotCounter) countFreeSlots(hospital identity.HospitalIndex) int {
 	}
 	unusableCount := account.GetSlotLimit(slots.Round) - slots.getSlotLimit(account)
 	return usage.CountFreeSlots() - unusableCount - slots.countEarlierSlots(account)
+}
+
+// isRejected reports whether the validators have returned the slot of subject. A replaced batch gets no verdict, and
+// keeps its slot until the ledger accepts a sibling.
+func (slots *slotCounter) isRejected(subject wire.Digest) bool {
+	if commitment := slots.replacedCommitments[subject]; commitment != nil {
+		return round.GetBatchStatus(slots.Progress, subject, commitment) == round.BatchUnacceptable
+	}
+	return slots.Progress.GetVerdict(subject) == round.VerdictRejected
 }
 
 // getSlotLimit returns the slots of account whose certificates fit the gateway's ledger quota.

@@ -1,12 +1,10 @@
 package simulation_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // measureTimeAfterLastUpload returns the time from the slow hospital's second upload to the round's last block. The
@@ -27,17 +25,12 @@ func measureTimeAfterLastUpload(t *testing.T, firstLead, lastLead time.Duration)
 func TestSpreadUploadsOnASlowLinkDelayTheCloseByOneBatch(t *testing.T) {
 	t.Parallel()
 	// Simultaneous uploads long before the deadline take one batch and the close.
-	limit := measureTimeAfterLastUpload(t, 55*time.Second, 55*time.Second) * 3 / 2
-	checkClose := func(firstLead time.Duration) error {
+	limit := measureTimeAfterLastUpload(t, 55*time.Second, 55*time.Second) * 9 / 8
+	for _, seconds := range []int{8, 10, 12, 16, 20, 40} {
+		firstLead := time.Duration(seconds) * time.Second
 		if actual := measureTimeAfterLastUpload(t, firstLead, 8*time.Second); actual > limit {
-			return fmt.Errorf("the round ends %v after the last upload, expected at most %v", actual, limit)
+			t.Errorf("with firstLead %v the round ends %v after the last upload, expected at most %v",
+				firstLead, actual, limit)
 		}
-		return nil
 	}
-	if err := checkClose(8 * time.Second); err != nil {
-		t.Fatalf("with simultaneous uploads: %v", err)
-	}
-	knownissue.ExpectFailure(t, "a second batch waits for the first, and then bypasses the relays", func() error {
-		return checkClose(16 * time.Second)
-	})
 }
