@@ -7,6 +7,7 @@ Found by a model's trial of the measured error, with restarts.
 - **Cause.** Mask secrets were never stored, so a restarted workstation missed its round. In other rounds its trainer learns of the loss. Here it had been told `finalized`.
 - **Fix.** In a repetition the update exists before the check-in. The agent draws one seed for the secrets and the rounding, and stores it with the check-in before it sends that (`workstation/stored_check_in.go`).
   A restarted agent sends the same check-in, also after the roster, and masks the same bytes. Validators are unchanged.
+  An agent with a last round also exited at its restart, because only its memory knew that a repetition had extended that round. It now derives this from the held update.
 - **Cost.** In a repetition only: two small synced writes, two hashes of the trained file, and once in each process a hash of the executable.
 - **Tests.** `agent.TestRestartDuringARepetitionKeepsTheFinalizedStep` failed before. `workstation.TestEachRestoredCheckInMasksTheSameBytes` and `TestStoredCheckInMasksNoOtherVector` check the argument below.
 

@@ -81,6 +81,7 @@ func (agent *agent) runRounds(ctx context.Context) error {
 		agent.logger.Debug("no stored receipt certifies the workstation's name", "error", err)
 	}
 	agent.recordHistoryCheck()
+	agent.restoreLastRound(lastRecord)
 	agent.lastRecordedRound = lastRecord.Round
 	agent.minTaskNumber = lastRecord.Round + 1
 	if agent.canResume(lastRecord) || lastRecord.Result != nil && isPostponed(lastRecord.Result) {
@@ -123,6 +124,7 @@ func (agent *agent) runRoundsAfter(ctx context.Context, lastRecord *Record) erro
 			return err
 		}
 	}
+	agent.extendLastRound(ctx)
 	previousRound := agent.lastRecordedRound
 	if previousRound == agent.getLastRound() && slices.Contains(agent.backlog.listRounds(), previousRound) {
 		_, err := agent.waitForResult(ctx, previousRound)

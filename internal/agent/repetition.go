@@ -107,6 +107,27 @@ func (agent *agent) resolveStoredUpdate(ctx context.Context) {
 	}
 }
 
+// restoreLastRound repeats the extension of Options.LastRound with which an earlier process has entered a repetition.
+func (agent *agent) restoreLastRound(lastRecord *Record) {
+	stored := agent.stored
+	if stored != nil && agent.LastRound != 0 && (stored.WasRepeated || stored.Round < lastRecord.Round) {
+		agent.LastRound = max(agent.LastRound, lastRecord.Round)
+	}
+}
+
+// extendLastRound keeps a restarted agent from exiting before the repetition of its last round.
+func (agent *agent) extendLastRound(ctx context.Context) {
+	if agent.lastRecordedRound < agent.getLastRound() {
+		return
+	}
+	if agent.stored != nil {
+		agent.resolveStoredUpdate(ctx)
+	}
+	if agent.held != nil {
+		agent.LastRound = agent.lastRecordedRound + 1
+	}
+}
+
 // mayBeCredited also holds if the ledger gives no answer in time. The trainer then knows the outcome as unknown, and so
 // must not send its data again.
 func (agent *agent) mayBeCredited(ctx context.Context, round uint64) bool {

@@ -275,6 +275,47 @@ func TestRestartDuringARepetitionKeepsTheFinalizedStep(t *testing.T) {
 	}
 }
 
+// runUntilRound1 runs the first agent until it exits by itself.
+func (cluster *testCluster) runUntilRound1() error {
+	return Run(cluster.t.Context(), Options{
+		Directory: cluster.getDirectory(0), LastRound: 1, Stderr: io.Discard, listen: cluster.newTrainerListener(0),
+	})
+}
+
+func TestAgentThatRestartsInTheRepetitionOfItsLastRoundResumesIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, stops := startRepetition(t)
+		time.Sleep(shortTimeout / 2)
+		stops[0]()
+		requireNoError(t, cluster.runUntilRound1())
+		cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "")
+	})
+}
+
+func TestAgentThatRestartsAfterItsLastCreditWaitsForARepetition(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newAdaptiveCluster(t)
+		stop := cluster.startAgent(0)
+		clients := []*socketClient{cluster.newSocketClient(0)}
+		for index := 1; index < hospitalCount; index++ {
+			cluster.startAgent(index)
+			clients = append(clients, cluster.newSocketClient(index))
+		}
+		for _, client := range clients {
+			client.requireTask(t, 1)
+		}
+		clients[0].requireOutcome(t, 1, encodeModel("", 100, 40), workstation.OutcomeFinalized)
+		stop()
+		exit := make(chan error)
+		go func() { exit <- cluster.runUntilRound1() }()
+		for _, client := range clients[1:] {
+			client.requireOutcome(t, 1, encodeModel("", 100, 0), workstation.OutcomeFinalized)
+		}
+		requireNoError(t, <-exit)
+		cluster.requireWeights(3, 100, 10)
+	})
+}
+
 // The stored update then names the repetition itself.
 func TestRestartAfterTheMaskingOfARepetitionKeepsTheFinalizedStep(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
