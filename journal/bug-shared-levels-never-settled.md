@@ -4,6 +4,7 @@ Found by a model's trial of many kinds of model on 472dff7, against a float64 me
 
 - **How it showed.** Convolutions of a network with 2,400 tensors were up to 21% of their step off after 8 rounds.
 - **Cause.** Tensors whose indexes differed by 2,048 shared the larger level.
-- **Fix.** Each of the first 10,000 tensors has its own, which is what a request of 32 KiB holds. Later ones share the last, and flag the round if that is too coarse. At first they had none, and [a model's review](review-of-tests-changed-for-protocol-6.md) showed that a large step was then clipped for good (`model.TestTensorsBeyondTheLevelCountShareTheLastLevel`). The error is now below 0.05%.
-- **Cost.** Up to 30 KB in each batch. A retained model keeps levels only up to 2 KiB, so a rollback of a larger one may cost a repetition.
+- **Fix.** Each tensor has its own, and the error is below 0.05%. A first version stopped at 10,000, which a request of 32 KiB holds. Later tensors had no level, and after [a model's review](review-of-tests-changed-for-protocol-6.md) they shared the last.
+  The limit is now 25,000, which no manifest reaches (`model.TestEachTensorOfTheLongestManifestHasItsOwnLevel`).
+- **Cost.** Up to 3 bytes a tensor in each batch, and a workstation's request may have 76 KB. A retained model keeps levels only up to 2 KiB, so a rollback of a larger one may cost a repetition.
 - **Test.** `model.TestEachOfManyTensorsHasItsOwnLevel`, which failed before.

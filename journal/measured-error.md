@@ -83,7 +83,7 @@ Rosters and faulty reports can change between rounds, so the ledger also counts:
 
 ## f faulty hospitals
 
-- They are fewer than f+1, so they mark no tensor inexact or signed, and raise no digit count. Each new value is between the current one and an honest report.
+- They are fewer than f+1, so they mark no tensor inexact or signed, and raise no reported digit count. They can give [a bounded number of frozen tensors](bug-tiny-steps-of-few-hospitals.md) digits. Each new value is between the current one and an honest report.
 - Beside one honest hospital that needs digits, they can cause the repetition that this one asks for.
 - They can claim a frozen tensor. It then gets the level of the tensors that single hospitals train, but only if an honest hospital trains one, and at most that one's.
 - A faulty workstation can set or cancel the flag, as it can spoil the sum itself. It gains a budget of at most a quarter of the scale while digits are requested.

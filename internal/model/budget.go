@@ -37,10 +37,9 @@ type Budgets struct {
 	coordinateScale, coordinateAllowance uint64
 	// digitFormats has that of each of digitClasses.
 	digitFormats [len(digitClasses)]digitFormat
-	// grantedRequests have digits of requestedBitCount bits from requestedOffset on. requestedAllowance and
-	// tallyAllowance add to allowance.
+	// grantedRequests have digits from requestedOffset on. requestedAllowance and tallyAllowance add to allowance.
 	grantedRequests                    []digitRequest
-	requestedBitCount, requestedOffset int
+	requestedOffset                    int
 	requestedAllowance, tallyAllowance uint64
 	// requestingMemberCount is the size of the roster if any digits are requested, and otherwise 0.
 	requestingMemberCount uint64

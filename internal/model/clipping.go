@@ -107,11 +107,7 @@ func (update *update) describeClipping(formats TensorFormats) Clipping {
 		update.manifest.countErrorTallies(update.encoding) == 0
 	clipping.Norm = math.Sqrt(squaredNorm)
 	clipping.Levels = update.manifest.BuildNormLevels(func(tensorIndex int) NormLevel {
-		norm := update.tensors[tensorIndex].computeLevelNorm()
-		for index := MaxLevelCount; tensorIndex == MaxLevelCount-1 && index < len(update.tensors); index++ {
-			norm = max(norm, update.tensors[index].computeLevelNorm())
-		}
-		return ComputeNormLevel(norm)
+		return ComputeNormLevel(update.tensors[tensorIndex].computeLevelNorm())
 	})
 	return clipping
 }

@@ -139,7 +139,7 @@ type tensorDigits struct {
 func (manifest *Manifest) listDigits(budgets Budgets) []tensorDigits {
 	digits := manifest.listClassDigits(budgets)
 	for _, request := range budgets.grantedRequests {
-		format := digitFormat{request.digitCount, budgets.requestedBitCount}
+		format := digitFormat{request.digitCount, request.bitCount}
 		if format.getFractionBits() > digits[request.tensorIndex].getFractionBits() {
 			digits[request.tensorIndex] = tensorDigits{budgets.requestedOffset + request.offset, format}
 		}

@@ -20,6 +20,9 @@ const (
 	// A level that is minCoarseLevelExcess too high counts as inexact already at 1/coarseErrorDivisor of the bound.
 	// A reported level needs minReportedLevelExcess, because the steps of a network vary that much as it converges.
 	minCoarseLevelExcess, minReportedLevelExcess, coarseErrorDivisor = 6, 10, 64
+	// The norm of at most maxSparseChangeCount differences can fall by many powers of two in the next round. Such an
+	// update of a tensor of up to maxSparseElementCount elements requests sparseFractionBits.
+	maxSparseChangeCount, maxSparseElementCount, sparseFractionBits = 16, 1 << 18, 18
 	// negligibleVariance is a tenth of BatchNorm's usual epsilon. The variance of a dead channel decays without end.
 	negligibleVariance = 1e-6
 )
@@ -125,6 +128,9 @@ func (update *update) checkTensors() TensorFormats {
 		if tensor := &update.tensors[index]; tensor.isEncoded() {
 			tensor.errorTally = update.computeErrorTally(tensor, tensor.getMaxSquaredError())
 			bitCounts[index] = update.checkValues(index)
+			if update.isSparse(tensor) && tensor.defaultFractionBits < sparseFractionBits {
+				bitCounts[index] = max(bitCounts[index], sparseFractionBits)
+			}
 		}
 	}
 	if update.encoding.NormLimit != 0 {
@@ -148,6 +154,21 @@ func (update *update) checkTensors() TensorFormats {
 		}
 		return format
 	})
+}
+
+// isSparse reports whether the update has changed only a few elements of tensor, and under a quarter.
+func (update *update) isSparse(tensor *tensorUpdate) bool {
+	elementCount := tensor.CountElements()
+	if tensor.squaredNorm == 0 || elementCount > maxSparseElementCount || update.manifest.isFlat() {
+		return false
+	}
+	changeCount, maxChangeCount := 0, min(maxSparseChangeCount, elementCount/4)
+	for start := 0; start < elementCount && changeCount <= maxChangeCount; start += tileLength {
+		tensor.forEachTile(start, min(start+tileLength, elementCount), func(_ int, differences, _ []float64) {
+			changeCount += len(slices.DeleteFunc(differences, func(value float64) bool { return value == 0 }))
+		})
+	}
+	return changeCount <= maxChangeCount
 }
 
 func (tensor *tensorUpdate) getMaxSquaredError() float64 {
@@ -241,7 +262,7 @@ func (update *update) countRequestedDigits(bitCounts []int) TensorFormats {
 			return nil
 		}
 		budgets := update.manifest.NewBudgets(encoding)
-		if budgets.requestedBitCount != 0 && budgets.requestedBitCount < digitBits {
+		if len(budgets.grantedRequests) > 0 && budgets.grantedRequests[0].bitCount < digitBits {
 			digitBits--
 			continue
 		}

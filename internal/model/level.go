@@ -19,9 +19,9 @@ const (
 	UnitNormLevel NormLevel = 401
 	// MaxNormLevel is the level of MaxLevelNorm.
 	MaxNormLevel = UnitNormLevel + 400
-	// MaxLevelCount bounds the size of levels and formats in requests, batches and snapshots. All later tensors
-	// share the last level, and have no format.
-	MaxLevelCount = 10_000
+	// MaxLevelCount bounds the size of levels and formats in requests, batches and snapshots. No manifest within
+	// MaxManifestSize has that many tensors.
+	MaxLevelCount = 25_000
 
 	// A level above shortLevelOffset by at most maxShortLevel is encoded in one byte, and any other but 0 in two.
 	shortLevelOffset, maxShortLevel = UnitNormLevel - 41, 169
@@ -104,8 +104,8 @@ func (levels NormLevels) Validate() error {
 
 // GetLevel returns the level of the tensor with tensorIndex.
 func (levels NormLevels) GetLevel(tensorIndex int) NormLevel {
-	if index := min(tensorIndex, MaxLevelCount-1); index < len(levels) {
-		return levels[index]
+	if tensorIndex < len(levels) {
+		return levels[tensorIndex]
 	}
 	return 0
 }
@@ -135,9 +135,9 @@ func (manifest *Manifest) BuildNormLevels(computeLevel func(tensorIndex int) Nor
 
 // mapEncodedTensors returns nil if all results of computeValue are 0.
 func mapEncodedTensors[T ~uint8 | ~uint16](manifest *Manifest, computeValue func(tensorIndex int) T) []T {
-	values := make([]T, min(len(manifest.Tensors), MaxLevelCount))
-	for index, spec := range manifest.Tensors[:len(values)] {
-		if spec.isEncoded() || index == MaxLevelCount-1 {
+	values := make([]T, len(manifest.Tensors))
+	for index, spec := range manifest.Tensors {
+		if spec.isEncoded() {
 			values[index] = computeValue(index)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 )
 
 func TestLimitFollowsTheTensorsLevelOrElseItsValues(t *testing.T) {
@@ -104,8 +105,8 @@ func TestLevelsHaveOneEncodingAndBoundedSize(t *testing.T) {
 	if data := requireValue(NormLevels{0, UnitNormLevel}.MarshalBinary()); !slices.Equal(data, []byte{0, 41}) {
 		t.Errorf("data=%d, expected the bytes [0 41] of protocol 5", data)
 	}
-	checkError(t, make(NormLevels, MaxLevelCount+1).Validate(), "10001 norm levels")
-	checkError(t, make(TensorFormats, MaxLevelCount+1).Validate(), "10001 tensor formats")
+	checkError(t, make(NormLevels, MaxLevelCount+1).Validate(), "25001 norm levels")
+	checkError(t, make(TensorFormats, MaxLevelCount+1).Validate(), "25001 tensor formats")
 	checkError(t, NormLevels{MaxNormLevel + 1}.Validate(), "up to 802")
 }
 
@@ -131,20 +132,25 @@ func TestMaxNormLimitCoversATensorWithoutALevel(t *testing.T) {
 	}
 }
 
-func TestTensorsBeyondTheLevelCountShareTheLastLevel(t *testing.T) {
-	buildModel := func(last float64) []byte {
+func TestEachTensorOfTheLongestManifestHasItsOwnLevel(t *testing.T) {
+	// The names of a valid manifest are distinct, so nearly all have two bytes or more.
+	shortest := TensorSpec{Name: "00", DType: "U8", Rule: Kept}
+	if size := len(wire.Encode(slices.Repeat([]TensorSpec{shortest}, MaxLevelCount))); size <= MaxManifestSize+1<<10 {
+		t.Errorf("%d tensors need only %d bytes, expected more than a manifest has", MaxLevelCount, size)
+	}
+	const tensorCount = 12_000
+	buildModel := func(step float64) []byte {
 		var tensors []safetensors.Tensor
-		for index := range MaxLevelCount - 1 {
-			tensors = append(tensors, newF32(strconv.Itoa(index), last/1e4))
+		for index := range tensorCount {
+			tensors = append(tensors, newF32(strconv.Itoa(index), math.Ldexp(step, index%2*80)))
 		}
-		tensors = append(tensors, newCounter(strconv.Itoa(MaxLevelCount-1), 0))
-		return buildFile(nil, append(tensors, newF32(strconv.Itoa(MaxLevelCount), last))...)
+		return buildFile(nil, tensors...)
 	}
 	manifest, global := inferModel(buildModel(0))
-	encoding := newPlainEncoding(0, 1)
-	_, clipping := runRound(manifest, global, buildModel(1e4), encoding)
-	encoding.NormLevels = manifest.ComputeMedianLevels([]NormReport{{Levels: clipping.Levels, SampleCount: 1}})
-	if _, clipping := runRound(manifest, global, buildModel(1e4), encoding); clipping.IsClipped() {
-		t.Errorf("the clipping factors are %v, expected none", clipping.TensorFactors)
+	_, clipping := runRound(manifest, global, buildModel(1), newPlainEncoding(0, 1))
+	levels := manifest.ComputeMedianLevels([]NormReport{{Levels: clipping.Levels, SampleCount: 1}})
+	if actual := (NormLevels{levels.GetLevel(tensorCount - 2), levels.GetLevel(tensorCount - 1)}); !slices.Equal(actual,
+		NormLevels{UnitNormLevel, UnitNormLevel + 80}) {
+		t.Errorf("the last levels are %d, expected those of 1 and 2⁸⁰", actual)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	FormatSigned TensorFormat = 1 << 6
 	// FormatInexact occurs only in a report. The round's encoding has not resolved the tensor.
 	FormatInexact TensorFormat = 1 << 7
+	// FormatIntermittent occurs only in an encoding. It gives digits to a tensor that hospitals often leave unchanged.
+	FormatIntermittent TensorFormat = 1 << 7
 )
 
 // GetDigitCount returns the number of low digits of each element.

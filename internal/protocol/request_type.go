@@ -16,9 +16,10 @@ var (
 	countersignLimits = wire.Limits{MaxBytes: scalarLimits.MaxBytes + layerproof.EvidenceSizeBytes, MaxItemCount: 16}
 	// reportLimits adds a level of up to two bytes and a format for each tensor.
 	reportLimits = wire.Limits{MaxBytes: 1<<10 + 3*model.MaxLevelCount, MaxItemCount: scalarLimits.MaxItemCount}
-	// MemberRequestLimits holds each request of a key other than the validator's own. The largest is a check-in with
-	// one ciphertext for each validator.
-	MemberRequestLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxValidators}
+	// checkInLimits holds one ciphertext for each validator.
+	checkInLimits = wire.Limits{MaxBytes: 32 << 10, MaxItemCount: 32 + membership.MaxValidators}
+	// MemberRequestLimits holds each request of a key other than the validator's own.
+	MemberRequestLimits = wire.Limits{MaxBytes: reportLimits.MaxBytes, MaxItemCount: checkInLimits.MaxItemCount}
 	// OperatorRequestLimits holds any request. The largest proposes a manifest of governance.MaxManifestBytes whose
 	// tensors all have the highest rank.
 	OperatorRequestLimits = wire.Limits{MaxBytes: 256 << 10, MaxItemCount: 112 << 10}
@@ -35,7 +36,7 @@ type requestType struct {
 
 var requestTypes = map[Operation]requestType{
 	GetOpening:    {scalarLimits, listOpeningArguments},
-	SubmitCheckIn: {MemberRequestLimits, listCheckIn},
+	SubmitCheckIn: {checkInLimits, listCheckIn},
 	GetRoster:     {scalarLimits, listRound},
 	BeginUpload:   {reportLimits, listUploadArguments},
 	FinishUpload:  {scalarLimits, listRound},
@@ -56,7 +57,7 @@ var requestTypes = map[Operation]requestType{
 	BeginModelUpload: {OperatorRequestLimits, func(r *Request) []any { return []any{&r.Action} }},
 	GetProposedModel: {scalarLimits, func(r *Request) []any { return []any{&r.Proposal} }},
 	ReportFailure:    {scalarLimits, func(r *Request) []any { return []any{&r.FailureReport} }},
-	ConfirmLoss:      {MemberRequestLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
+	ConfirmLoss:      {checkInLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
 	ListModels:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Study} }},
 	GetTask:          {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest, &r.Start, &r.Round} }},
 	ListStudies:      {scalarLimits, func(*Request) []any { return nil }},

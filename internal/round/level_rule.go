@@ -59,6 +59,7 @@ func DecideNormLevels(
 				reported.Levels[index] = min(previous, largest, level+maxOutlierLevelExcess)
 			}
 		}
+		reported.Formats = markIntermittentTensors(manifest, reported, reports, threshold)
 		for index, tensor := range tensors {
 			if tensor.countFlag(model.FormatInexact) >= threshold && reported.isFinerThan(current, index) {
 				next.Levels = reported.Levels
@@ -66,11 +67,14 @@ func DecideNormLevels(
 			}
 		}
 		if isRepeated || areMostClipped(reports, threshold) && next.Levels.ExceedsHeadroom(current.Levels) {
+			next.Formats = markIntermittentTensors(manifest, next, reports, threshold)
 			next.RepetitionCount = current.RepetitionCount + 1
 			return next, true
 		}
 	}
-	return adapt(levelRule{threshold, maxAppliedLevelChange, maxAppliedLevelChange}), false
+	next = adapt(levelRule{threshold, maxAppliedLevelChange, maxAppliedLevelChange})
+	next.Formats = markIntermittentTensors(manifest, next, reports, threshold)
+	return next, false
 }
 
 // isFinerThan reports whether encoding can resolve a tensor that previous has not.
@@ -78,7 +82,8 @@ func (encoding AdaptiveEncoding) isFinerThan(previous AdaptiveEncoding, tensorIn
 	level, previousLevel := encoding.Levels.GetLevel(tensorIndex), previous.Levels.GetLevel(tensorIndex)
 	format, previousFormat := encoding.Formats.GetFormat(tensorIndex), previous.Formats.GetFormat(tensorIndex)
 	return level != 0 && (previousLevel == 0 || level+minRepeatedLevelDecrease <= previousLevel) ||
-		format.GetDigitCount() > previousFormat.GetDigitCount() || format&^previousFormat&model.FormatSigned != 0
+		format.GetDigitCount() > previousFormat.GetDigitCount() ||
+		format&^previousFormat&^model.MaxRequestedDigitCount != 0
 }
 
 // areMostClipped requires half of the weight to be clipped in all but f of the reporting hospitals, and in at least two
@@ -125,7 +130,7 @@ func (tensor tensorReports) countFlag(flag model.TensorFormat) (count int) {
 // as one site's own head, could be a frozen one that faulty hospitals claim. So all those tensors share the reports
 // that are each hospital's largest among them, and get a level only if an honest hospital trains one by as much.
 func listTensorReports(manifest *model.Manifest, reports []HospitalReport, threshold int) []tensorReports {
-	tensors := make([]tensorReports, min(len(manifest.Tensors), model.MaxLevelCount))
+	tensors := make([]tensorReports, len(manifest.Tensors))
 	shared := selectTensor(reports, 0)
 	clear(shared.levels)
 	clear(shared.formats)
@@ -179,7 +184,7 @@ func (rule levelRule) adaptLevel(current model.NormLevel, reported []model.NormL
 }
 
 // adaptFormat raises the number of digits as a level, but at once. It halves a number that is over twice the reports,
-// if levels may fall. A tensor stays signed until the model is replaced.
+// if levels may fall. A tensor keeps its flags until the model is replaced.
 func (rule levelRule) adaptFormat(current model.TensorFormat, reported []model.TensorFormat) model.TensorFormat {
 	if len(reported) < rule.threshold {
 		return current
@@ -197,5 +202,5 @@ func (rule levelRule) adaptFormat(current model.TensorFormat, reported []model.T
 	if (tensorReports{formats: reported}).countFlag(model.FormatSigned) >= rule.threshold {
 		current |= model.FormatSigned
 	}
-	return current&model.FormatSigned | model.TensorFormat(count)
+	return current&^model.MaxRequestedDigitCount | model.TensorFormat(count)
 }

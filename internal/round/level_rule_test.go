@@ -35,7 +35,7 @@ func drawReports(t *rapid.T, name string, count int) (reports []HospitalReport) 
 	return reports
 }
 
-// The honest hospitals leave the second tensor frozen.
+// The honest hospitals leave the second tensor frozen, so only that one can be marked as intermittent.
 func TestFaultyHospitalsAloneChangeNoFormatAndRepeatNoRound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		faultLimit := rapid.IntRange(1, 5).Draw(t, "faultLimit")
@@ -45,7 +45,8 @@ func TestFaultyHospitalsAloneChangeNoFormatAndRepeatNoRound(t *testing.T) {
 			reports = append(reports, HospitalReport{Levels: model.NormLevels{level}})
 		}
 		next, isRepeated := DecideNormLevels(newManifest(2), current, reports, faultLimit+1)
-		if isRepeated || next.Formats != nil || next.Levels.GetLevel(1) != 0 {
+		hasFormat := next.Formats.GetFormat(0) != 0 || next.Formats.GetFormat(1)&^model.FormatIntermittent != 0
+		if isRepeated || hasFormat || next.Levels.GetLevel(1) != 0 {
 			t.Fatalf("%+v is followed by %+v with isRepeated=%t", current, next, isRepeated)
 		}
 	})

@@ -1,31 +1,32 @@
 package accuracy
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
-	"tavora.example/fedledger/internal/testing/fedavg"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
+// The honest sites train the gain by 0.001, and leave the other tensor frozen.
 func TestFaultyWorkstationCannotOverwriteASmallTensorInTheFirstRound(t *testing.T) {
-	knownissue.ExpectFailure(t, "the first limits follow the model's values", func() error {
-		files := modelKind{dtype: safetensors.F32, initial: []tensor{{"gain", []int{1}, []float64{1}}}}
+	for _, names := range [][]string{{"gain"}, {"gain", "frozen"}} {
+		files := modelKind{dtype: safetensors.F32}
+		for _, name := range names {
+			files.initial = append(files.initial, tensor{name, []int{1}, []float64{1}})
+		}
 		average := newEncodedAverage(files.encodeFile(files.initial), siteCount)
-		var models []fedavg.TrainedModel
-		for site, value := range []float64{1.001, 1.001, 1.001, -3} {
-			models = append(models, fedavg.TrainedModel{
-				File: files.encodeFile([]tensor{{"gain", []int{1}, []float64{value}}}), Hospital: site,
-				Weight: model.Weight{SampleCount: 1, TotalSampleCount: siteCount},
-			})
+		files.runSites(average, func(site int, tensors []tensor) {
+			tensors[0].values[0] = 1.001
+			if site == siteCount-1 {
+				tensors[len(names)-1].values[0] = -3
+			}
+		})
+		for _, tensor := range files.decodeFile(average.Model) {
+			// Two tensors share the budget, which raises each limit by √2.
+			if math.Abs(tensor.values[0]-1) > 0.01*math.Sqrt(float64(len(names))) || !average.IsInexact {
+				t.Errorf("%s=%g with inexact=%t, expected about 1 and a flag", tensor.name, tensor.values[0],
+					average.IsInexact)
+			}
 		}
-		requireValue(average.ApplyRound(models))
-		if gain := files.decodeFile(average.Model)[0].values[0]; math.Abs(gain-1) > 0.01 {
-			return fmt.Errorf("gain=%g, expected about 1.001", gain)
-		}
-		return nil
-	})
+	}
 }
