@@ -225,6 +225,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Under a fixed limit, the digits of statistics ended the packing](bug-fixed-digits-ended-the-packing.md) | |
 | [Several rows of one patient counted unless an option named the ID column](bug-repeated-patients-needed-an-option.md) | |
 | [The metrics `val` and `val/acc` ended the MLflow tracker](bug-mlflow-file-store-names.md) | |
 | [The macOS wheel's tag ignored the toolchain](bug-macos-wheel-tag.md) | |
