@@ -62,6 +62,8 @@ type Connection struct {
 	// lane is wire.LaneCount for a client.
 	lane      wire.Lane
 	isReverse bool
+	// wasWindowLimited belongs to the caller of LimitReceiveWindow.
+	wasWindowLimited bool
 	// writingBytes is the memory of the write in progress to a member's client.
 	writingBytes atomic.Int64
 	// owner outlives its entry in Acceptor.keys, so that the connections of a removed key are still counted out.

@@ -41,4 +41,11 @@ func TestLimitedReceiveWindowDoesNotGrowUntilItIsLifted(t *testing.T) {
 	if actual := getOption(unix.SO_BUF_LOCK); actual != 0 {
 		t.Errorf("SO_BUF_LOCK is %d, expected 0", actual)
 	}
+
+	const unknownOption = 1 << 20
+	connection.LimitReceiveWindow(true)
+	connection.limitReceiveWindow(false, unknownOption)
+	if actual := getOption(unix.SO_RCVBUF); actual <= 2*limitedReceiveBufferBytes {
+		t.Errorf("without SO_BUF_LOCK, SO_RCVBUF stays at %d, expected more", actual)
+	}
 }

@@ -44,6 +44,8 @@ type uploadLimit struct {
 	countedAt                            time.Time
 	// workstations is the set of their senders.
 	workstations map[uint32]bool
+	// averageRates holds their rates since their starts, for those that have run for half of sampleInterval.
+	averageRates []float64
 	// totalRates and uploadRates hold the latest samples in bytes a second, of all uploads and of the average one.
 	totalRates, uploadRates [rateSampleCount]float64
 	sampleCount             int
@@ -79,6 +81,9 @@ func (limit *uploadLimit) needsSmallWindow() bool {
 func (limit *uploadLimit) countUpload(workstation uint32, sizeBytes int64, age, idleTime time.Duration) {
 	limit.workstations[workstation] = true
 	limit.activeCount++
+	if 2*age >= limit.sampleInterval {
+		limit.averageRates = append(limit.averageRates, float64(sizeBytes)/age.Seconds())
+	}
 	// A slow link is idle between two packets, so only a longer gap shows a loss.
 	isStalled := idleTime > limit.sampleInterval ||
 		idleTime > minRetransmissionTimeout && limit.referenceRate*idleTime.Seconds() > minStallBytes
@@ -126,13 +131,27 @@ func (limit *uploadLimit) update(now time.Time) {
 	limit.stalledCount = 0
 	limit.slowCount = 0
 	limit.workstations = map[uint32]bool{}
+	averageRates := limit.averageRates
+	limit.averageRates = averageRates[:0]
 	elapsed := now.Sub(limit.sampledAt)
 	if limit.uploadTime == 0 || elapsed < limit.sampleInterval {
 		return
 	}
-	receivedBytes := float64(limit.receivedBytes.Swap(0))
-	limit.addSample(receivedBytes/elapsed.Seconds(), limit.uploadTime.Seconds()/elapsed.Seconds())
+	totalRate := float64(limit.receivedBytes.Swap(0)) / elapsed.Seconds()
+	limit.addSample(totalRate, subtractTrickles(limit.uploadTime.Seconds()/elapsed.Seconds(), totalRate, averageRates))
 	limit.uploadTime = 0
+}
+
+// subtractTrickles returns meanCount without the uploads that are far below the mean rate. They do not use the link, and
+// would lower the reference, and so raise the limit of the others.
+func subtractTrickles(meanCount, totalRate float64, averageRates []float64) float64 {
+	remainingCount := meanCount
+	for _, rate := range averageRates {
+		if slowUploadDivisor*rate < totalRate/meanCount {
+			remainingCount--
+		}
+	}
+	return max(remainingCount, min(1, meanCount))
 }
 
 func (limit *uploadLimit) addSample(totalRate, meanCount float64) {

@@ -12,8 +12,8 @@ type linkModel struct {
 	getLinkRate        func(elapsed time.Duration, random *rand.Rand) float64
 }
 
-// runUploads returns when the last upload of 20 MB has ended, apart from those below 0.01 MB/s, and the most uploads
-// at once. Without isLimited, only the limit on new uploads applies.
+// runUploads returns when the last upload of 20 MB has ended, and the most uploads at once, both apart from those below
+// 0.01 MB/s. Without isLimited, only the limit on new uploads applies.
 func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Duration, maxActiveCount int) {
 	const workstationCount, updateSize, step = 400, 20.0, 50 * time.Millisecond
 	type transfer struct {
@@ -52,10 +52,14 @@ func (model linkModel) runUploads(seed uint64, isLimited bool) (elapsed time.Dur
 			queued = queued[1:]
 			limit.countUpload(uint32(len(active)), 0, 0, 0)
 		}
-		maxActiveCount = max(maxActiveCount, len(active))
+		activeCount := 0
 		for _, running := range active {
 			offeredRate += running.rate
+			if running.rate >= 0.01 {
+				activeCount++
+			}
 		}
+		maxActiveCount = max(maxActiveCount, activeCount)
 		idleTime += step
 		if linkRate > 0 {
 			idleTime = 0
@@ -109,7 +113,7 @@ func TestUploadLimitUsesSlowLinksAndSparesAFullOne(t *testing.T) {
 		"fast ones first":       {linkModel{useRates(125, 1.25), varyRate(1250, 1250)}, 400, 1.1},
 		"slower ones later":     {linkModel{useRates(2.5, 1.25), varyRate(1250, 1250)}, 400, 1.1},
 		"mixed links":           {linkModel{mixRates, varyRate(1250, 1250)}, 400, 1.1},
-		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 356, 1.1},
+		"trickling ones first":  {linkModel{useRates(0.001, 125), varyRate(125, 125)}, 128, 1.1},
 	} {
 		for seed := range uint64(5) {
 			elapsed, activeCount := test.model.runUploads(seed, true)
