@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,7 +52,7 @@ func (update *Update) Submit(ctx context.Context) (*Receipt, error) {
 	client := update.round.client
 	round := update.round.GetNumber()
 	receipt, err := update.upload(func(options operation) (*Receipt, error) {
-		return runWithFailover(ctx, client, options, update.attemptUpload)
+		return runWithFailover(ctx, client, options, update.newUploadExchange())
 	})
 	if _, isFinal := errors.AsType[*OutcomeError](err); !isFinal || !update.hasCountersigned.Load() {
 		return receipt, err
@@ -80,7 +81,7 @@ func (update *Update) SubmitTo(ctx context.Context, hospital string) (*Receipt, 
 	ctx, cancel := client.pool.bindContext(ctx)
 	defer cancel()
 	return update.upload(func(options operation) (*Receipt, error) {
-		receipt, err := runAtValidator(ctx, client, options, validators[index], update.attemptUpload)
+		receipt, err := runAtValidator(ctx, client, options, validators[index], update.newUploadExchange())
 		if err != nil {
 			return nil, fmt.Errorf("round %d: %s through hospital %q: %w", options.round, options.name, hospital, err)
 		}
@@ -136,24 +137,26 @@ func (update *Update) changeState(change func()) {
 	}
 }
 
+// newUploadExchange returns an exchange whose attempts at one gateway continue each other's upload. Each gateway gets
+// its own ID, so a faulty one that has the workstation's key cannot replace the upload at another.
+func (update *Update) newUploadExchange() exchange[*Receipt] {
+	var uploadIDs sync.Map
+	return func(ctx context.Context, attempt *attempt) (*Receipt, error) {
+		uploadID, _ := uploadIDs.LoadOrStore(attempt.target.Key, rand.Uint64())
+		return update.attemptUpload(ctx, attempt, uploadID.(uint64))
+	}
+}
+
 // attemptUpload runs the upload exchange with one gateway.
-func (update *Update) attemptUpload(ctx context.Context, attempt *attempt) (*Receipt, error) {
+func (update *Update) attemptUpload(ctx context.Context, attempt *attempt, uploadID uint64) (*Receipt, error) {
 	round := update.round.GetNumber()
 	pool := attempt.client.pool
 	ctx = transport.WithProgressHandler(ctx, func(transport.Progress) {
 		pool.reportEvent(attempt.state.RecordQueueProgress)
 	})
-	response, err := update.beginUpload(ctx, attempt)
+	response, err := update.beginUpload(ctx, attempt, uploadID)
 	if err == nil && response.Proof == nil {
-		pool.reportEvent(attempt.state.RecordUploadStart)
-		// The stated time counts from the last byte, and is capped so that a faulty gateway cannot hold the update.
-		maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
-		receiptWithin := min(response.ReceiptWithin, maxWait)
-		body := observedBody{update.masked, func() {
-			pool.reportEvent(func(now time.Time) { attempt.state.RecordUploadEnd(now, receiptWithin) })
-		}}
-		response, err = attempt.callWithBody(ctx, protocol.Request{Operation: protocol.FinishUpload, Round: round},
-			update.masked.GetSizeBytes(), body)
+		response, err = update.finishUpload(ctx, attempt, response)
 	}
 	if err != nil {
 		return nil, err
@@ -192,8 +195,8 @@ func (update *Update) countersignBatches(
 	return round.client.verifyReceipt(response, round.GetNumber())
 }
 
-func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*protocol.Response, error) {
-	request := protocol.Request{Operation: protocol.BeginUpload, Round: update.round.GetNumber()}
+func (update *Update) beginUpload(ctx context.Context, attempt *attempt, uploadID uint64) (*protocol.Response, error) {
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: update.round.GetNumber(), UploadID: uploadID}
 	attempt.client.pool.mutex.Lock()
 	request.IsRepeated = attempt.state.IsRepeatedUpload()
 	attempt.client.pool.mutex.Unlock()
@@ -203,6 +206,26 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt) (*proto
 		request.TensorFormats = update.tensorFormats
 	}
 	return attempt.call(ctx, request)
+}
+
+// finishUpload sends the bytes that the gateway lacks according to accepted, its answer to BeginUpload.
+func (update *Update) finishUpload(
+	ctx context.Context, attempt *attempt, accepted *protocol.Response,
+) (*protocol.Response, error) {
+	remainder, err := update.masked.GetRemainder(accepted.ReceivedBytes)
+	if err != nil {
+		return nil, err
+	}
+	pool := attempt.client.pool
+	pool.reportEvent(attempt.state.RecordUploadStart)
+	// The stated time counts from the last byte, and is capped so that a faulty gateway cannot hold the update.
+	maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
+	receiptWithin := min(accepted.ReceiptWithin, maxWait)
+	body := observedBody{remainder, func() {
+		pool.reportEvent(func(now time.Time) { attempt.state.RecordUploadEnd(now, receiptWithin) })
+	}}
+	request := protocol.Request{Operation: protocol.FinishUpload, Round: update.round.GetNumber()}
+	return attempt.callWithBody(ctx, request, update.masked.GetSizeBytes()-accepted.ReceivedBytes, body)
 }
 
 // observedBody calls onWritten after the last byte of body.

@@ -31,9 +31,9 @@ const (
 	// GetRoster waits for the roster of Round: Roster, Proof and Remaining.
 	GetRoster
 	// BeginUpload returns Proof if the workstation is already credited in Round. Otherwise it waits for its turn
-	// and returns ReceiptWithin, and the next request must be FinishUpload.
+	// and returns ReceiptWithin and ReceivedBytes, and the next request must be FinishUpload.
 	BeginUpload
-	// FinishUpload has the masked update as its body. It waits for Commitment or Proof.
+	// FinishUpload has the masked update after ReceivedBytes as its body. It waits for Commitment or Proof.
 	FinishUpload
 	// Countersign carries the answer to the last Commitment, and its challenge as Digest. It waits for the next
 	// Commitment or for Proof.
@@ -143,6 +143,9 @@ type Request struct {
 	// IsRepeated states in BeginUpload that the submission began before the deadline, and that no other gateway is
 	// working on it. Each gateway then takes it once after the deadline.
 	IsRepeated bool `cbor:",omitempty"`
+	// UploadID, unless it is 0, makes BeginUpload replace the workstation's earlier upload with that ID and continue
+	// from its bytes. It is random, and differs between updates and between gateways.
+	UploadID uint64 `cbor:",omitempty"`
 	// Hospitals names the lost validators in ConfirmLoss.
 	Hospitals []string `cbor:",omitempty"`
 	// FailureReport has its own round.
@@ -170,6 +173,8 @@ type Response struct {
 	// Remaining is the time until the validator's upload deadline or, with Opening, until the round period ends.
 	// With Task it is the time until that is due.
 	Remaining time.Duration `cbor:",omitempty"`
+	// ReceivedBytes is the part of the update that the gateway has from earlier uploads with Request.UploadID.
+	ReceivedBytes int `cbor:",omitempty"`
 	// ReceiptWithin is the time, from the end of the upload, after which the workstation should try another gateway.
 	ReceiptWithin time.Duration        `cbor:",omitempty"`
 	Commitment    *BatchCommitment     `cbor:",omitempty"`

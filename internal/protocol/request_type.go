@@ -67,7 +67,7 @@ var requestTypes = map[Operation]requestType{
 }
 
 func listUploadArguments(request *Request) []any {
-	return []any{&request.Round, &request.NormLevels, &request.IsRepeated, &request.TensorFormats}
+	return []any{&request.Round, &request.NormLevels, &request.IsRepeated, &request.TensorFormats, &request.UploadID}
 }
 
 func listRound(request *Request) []any { return []any{&request.Round} }

@@ -104,9 +104,30 @@ func (update *Update) maskUpTo(end int) {
 func (update *Update) GetSizeBytes() int { return len(update.vector) * field.ElementSize }
 
 // WriteTo writes the body of protocol.FinishUpload. Every call writes the same bytes.
-func (update *Update) WriteTo(writer io.Writer) (int64, error) {
+func (update *Update) WriteTo(writer io.Writer) (int64, error) { return update.writeFrom(writer, 0) }
+
+// GetRemainder returns the bytes of WriteTo that follow receivedBytes, which is that of protocol.Response.
+func (update *Update) GetRemainder(receivedBytes int) (io.WriterTo, error) {
+	if receivedBytes < 0 || receivedBytes > update.GetSizeBytes() || receivedBytes%field.ElementSize != 0 {
+		return nil, fmt.Errorf("the gateway states ReceivedBytes=%d, expected a multiple of %d from 0 to %d",
+			receivedBytes, field.ElementSize, update.GetSizeBytes())
+	}
+	return remainder{update, receivedBytes / field.ElementSize}, nil
+}
+
+type remainder struct {
+	update     *Update
+	startIndex int
+}
+
+// WriteTo implements io.WriterTo.
+func (body remainder) WriteTo(writer io.Writer) (int64, error) {
+	return body.update.writeFrom(writer, body.startIndex)
+}
+
+func (update *Update) writeFrom(writer io.Writer, startIndex int) (int64, error) {
 	var total int64
-	for start := 0; start < len(update.vector); start += chunkLength {
+	for start := startIndex; start < len(update.vector); start += chunkLength {
 		end := min(start+chunkLength, len(update.vector))
 		update.maskUpTo(end)
 		count, err := writer.Write(field.AsBytes(update.vector[start:end]))

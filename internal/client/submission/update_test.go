@@ -37,6 +37,24 @@ func TestChunksThatAreMaskedInParallelMatchOneCall(t *testing.T) {
 	}
 }
 
+func TestRemainderHasTheMaskedBytesAfterTheGatewaysPart(t *testing.T) {
+	const length = 2*chunkLength + 5
+	expected := field.AsBytes(newUnmaskedUpdate(length, 1).GetVector())
+	for _, receivedBytes := range []int{0, 4, len(expected) - 4*chunkLength, len(expected)} {
+		// The gateway may state bytes that were never sent, and so are not yet masked.
+		var written bytes.Buffer
+		requireValue(requireValue(newUnmaskedUpdate(length, 1).GetRemainder(receivedBytes)).WriteTo(&written))
+		if !bytes.Equal(written.Bytes(), expected[receivedBytes:]) {
+			t.Errorf("the bytes after %d differ from those of the masked update", receivedBytes)
+		}
+	}
+	for _, receivedBytes := range []int{-4, 3, len(expected) + 4} {
+		if _, err := newUnmaskedUpdate(length, 1).GetRemainder(receivedBytes); err == nil {
+			t.Errorf("ReceivedBytes=%d is accepted, expected an error", receivedBytes)
+		}
+	}
+}
+
 func BenchmarkMaskAndHash(b *testing.B) {
 	for _, length := range []int{5e6, 100e6} {
 		b.Run(fmt.Sprint(length), func(b *testing.B) {

@@ -18,12 +18,14 @@ func (gateway *Gateway) admit(
 		home:        home,
 		hospital:    gateway.Index.GetBundleHospital(home),
 		requestedAt: gateway.Host.Now(),
+		uploadID:    connection.uploadID,
 	}
+	gateway.submissions.replaceEqualUpload(submission)
 	if refusal := gateway.findRefusal(submission, isRepeated); refusal != nil {
 		connection.respond(refusal)
 		return nil
 	}
-	if gateway.isUploadLate() {
+	if gateway.isUploadLate() && !gateway.submissions.continuesOwnUpload(submission) {
 		gateway.submissions.hasLateUpload[workstation] = true
 	}
 	connection.attachSubmission(submission)
@@ -45,7 +47,7 @@ func (gateway *Gateway) findRefusal(submission *Submission, isRepeated bool) *pr
 	case isRemote && !gateway.Round.Committee.HasValidator(submission.home):
 		// Any number of members may be faulty, and could take all remote slots from the validators' hospitals.
 		return refuseAsUnavailable("the workstation of a member needs its own hospital's gateway")
-	case lateRefusal != nil:
+	case lateRefusal != nil && !gateway.submissions.continuesOwnUpload(submission):
 		return lateRefusal
 	case isRemote && gateway.Round.Membership.Hospitals[gateway.Hospital].IsSuspended:
 		return refuseAsUnavailable("the gateway's hospital is suspended, so no phase waits for it")

@@ -17,6 +17,8 @@ func RefuseAfterResult(result *auditlog.RoundResult) *protocol.Response {
 type Connection struct {
 	gateway    *Gateway
 	submission *Submission
+	// uploadID is that of the last BeginUpload.
+	uploadID uint64
 	// reply answers the pending request. It is nil while there is none.
 	reply func(*protocol.Response)
 }
@@ -39,6 +41,7 @@ func (connection *Connection) Forward(
 	case operation == protocol.BeginUpload:
 		gateway.recordNormLevels(workstation, request.NormLevels, request.TensorFormats)
 		// The connection gets ReceiptWithin once the workstation may send its update to GetUpload.
+		connection.uploadID = request.UploadID
 		gateway.admit(connection, workstation, submissionQueued, request.IsRepeated)
 	case connection.submission == nil:
 		connection.respond(refuseAsUnavailable("this connection has no upload in progress for round %d", request.Round))
@@ -67,14 +70,14 @@ func (connection *Connection) respond(response *protocol.Response) {
 }
 
 // GetUpload returns the receiver of the masked update while the gateway expects it, and otherwise nil.
-func (connection *Connection) GetUpload() *Upload {
+func (connection *Connection) GetUpload() *UploadBody {
 	submission := connection.submission
 	// The submission stays in submissionUploading after its body if the owner answers FinishUpload, as for another
 	// round.
-	if submission == nil || submission.state != submissionUploading || submission.upload.hasReader.Load() {
+	if submission == nil || submission.state != submissionUploading || submission.upload.body.hasReader.Load() {
 		return nil
 	}
-	return submission.upload
+	return submission.upload.body
 }
 
 // Close withdraws whatever the gateway has not yet delivered.

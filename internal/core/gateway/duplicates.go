@@ -75,7 +75,8 @@ func (list *submissionList) mergeSubmission(duplicate, original *Submission) {
 // selectDeferredUpdates tries the next update of each workstation whose selected one is dropped.
 func (list *submissionList) selectDeferredUpdates() {
 	for _, submission := range list.admitted {
-		if submission.state == submissionDeferred && !list.hasSelectedSubmission(submission.workstation) {
+		if submission.state == submissionDeferred && !list.hasSelectedSubmission(submission.workstation) &&
+			!submission.awaitsEarlierBatch() {
 			list.markReady(submission)
 		}
 	}

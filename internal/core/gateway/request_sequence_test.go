@@ -33,6 +33,8 @@ type randomClient struct {
 	checkIns    []protocol.Request
 	bodies      [][]byte
 	connections [3]*randomConnection
+	// usesUploadIDs lets uploads continue each other, also with the bytes of another update.
+	usesUploadIDs bool
 }
 
 type randomConnection struct {
@@ -69,7 +71,15 @@ func (client *randomClient) runStep() {
 	if connection.isPending {
 		return
 	}
+	if connection.upload != nil && !client.sendBody(connection.upload) {
+		connection.session.Close()
+		*slot = nil
+		return
+	}
 	request := client.makeRequest(connection)
+	if client.usesUploadIDs {
+		request.UploadID = selectElement[uint64](client.random, 1, 1, 2)
+	}
 	request.Round = selectElement[uint64](client.random, 0, sequenceRound+1, 1<<64-1)
 	if client.random.IntN(10) > 0 {
 		request.Round = selectElement[uint64](client.random, sequenceRound-1, sequenceRound, sequenceRound)
@@ -91,11 +101,10 @@ func (client *randomClient) runStep() {
 	})
 }
 
-// makeRequest returns a request that package server would pass on, after it has delivered any body.
+// makeRequest returns a request that package server would pass on.
 func (client *randomClient) makeRequest(connection *randomConnection) protocol.Request {
 	random := client.random
 	if connection.upload != nil {
-		client.sendBody(connection.upload)
 		return protocol.Request{Operation: protocol.FinishUpload}
 	}
 	if connection.commitment != nil && client.workstation.Update != nil && random.IntN(4) > 0 {
@@ -135,28 +144,34 @@ func (client *randomClient) signWrongFingerprint(request *protocol.Request) *pro
 }
 
 // sendBody sends the update of any round, or values outside the field. The gateway runs between its two halves.
-func (client *randomClient) sendBody(upload session.Upload) {
+// It reports whether the connection stays open.
+func (client *randomClient) sendBody(upload session.Upload) bool {
 	latest := client.bodies[len(client.bodies)-1]
 	invalid := bytes.Repeat([]byte{255}, len(latest))
 	body := selectElement(client.random, latest, latest, latest, client.bodies[0], invalid)
+	body = body[len(body)-upload.GetSizeBytes():]
 	pause := readerFunc(func([]byte) (int, error) {
 		client.cluster.RunFor(nodetest.Latency)
 		return 0, io.EOF
 	})
 	half := len(body) / 2
 	count, err := upload.ReadFrom(io.MultiReader(bytes.NewReader(body[:half]), pause, bytes.NewReader(body[half:])))
+	if err != nil && count == 0 && client.usesUploadIDs {
+		return false // Another connection has replaced this one.
+	}
 	if err != nil || count != int64(len(body)) {
 		client.t.Fatalf("an accepted upload reads %d bytes with error %v, expected %d", count, err, len(body))
 	}
+	return true
 }
 
 func TestNoRequestSequenceEndsAGatewayOrChangesTheSum(t *testing.T) {
-	const validatorCount, hospitalSize, seedCount = 4, 2, 12
+	const validatorCount, hospitalSize, seedCount, resumingSeedCount = 4, 2, 12, 6
 	for name, hospitals := range map[string]struct{ client, gateway int }{
 		"own validator": {0, 0}, "remote validator": {1, 0}, "light gateway": {validatorCount, validatorCount},
 	} {
 		for _, isSpooled := range []bool{false, true} {
-			for seed := range uint64(seedCount) {
+			for seed := range uint64(seedCount + resumingSeedCount) {
 				t.Run(fmt.Sprintf("%s/spooled=%t/seed=%d", name, isSpooled, seed), func(t *testing.T) {
 					t.Parallel()
 					cluster := nodetest.NewClusterWithMembers(t, validatorCount, 1, hospitalSize,
@@ -177,7 +192,7 @@ func TestNoRequestSequenceEndsAGatewayOrChangesTheSum(t *testing.T) {
 					}
 					runRandomRound(&randomClient{
 						t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, target: target,
-						workstation: cluster.Workstations[hospitals.client*hospitalSize],
+						workstation: cluster.Workstations[hospitals.client*hospitalSize], usesUploadIDs: seed >= seedCount,
 					})
 				})
 			}

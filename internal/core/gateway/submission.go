@@ -34,6 +34,9 @@ type Submission struct {
 	supersededSignatures []identity.Signature
 	// upload is set from submissionUploading until submissionDropped.
 	upload *Upload
+	// uploadID is that of protocol.Request. earlierBatch, unless it is nil, includes the upload that this one continues.
+	uploadID     uint64
+	earlierBatch *bundle
 	// askedAt is when the submission got the commitment that it has not answered, or zero.
 	askedAt time.Time
 	// responseTime is the duration of its latest answer, or 0.
@@ -53,6 +56,7 @@ func (gateway *Gateway) withdrawConnection(connection *Connection) {
 		return
 	}
 	if len(submission.connections) == 0 {
+		gateway.retainDisconnectedUpload(submission)
 		gateway.submissions.dropSubmission(submission, refuseAsUnavailable("the connection was closed"))
 		gateway.RequestUpdate(0)
 	}

@@ -26,6 +26,8 @@ type submissionList struct {
 	hasLateUpload map[uint32]bool
 	// restartDeadlines holds, by workstation, until when restartUpload awaits its next request.
 	restartDeadlines map[uint32]time.Time
+	// retainedUploads is by workstation.
+	retainedUploads map[uint32]*retainedUpload
 	// measuredAt and usedGrace are those of the last measureUnpausedTime.
 	measuredAt time.Time
 	usedGrace  time.Duration
@@ -33,7 +35,14 @@ type submissionList struct {
 
 func (list *submissionList) addSubmission(submission *Submission) {
 	delete(list.restartDeadlines, submission.workstation)
-	list.admitted = append(list.admitted, submission)
+	index := len(list.admitted)
+	if list.findRetainedUpload(submission) != nil {
+		// A continued upload has had its turn in the queue.
+		for index > 0 && list.admitted[index-1].state == submissionQueued {
+			index--
+		}
+	}
+	list.admitted = slices.Insert(list.admitted, index, submission)
 	list.byWorkstation[submission.workstation] = append(list.byWorkstation[submission.workstation], submission)
 }
 

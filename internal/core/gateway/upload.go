@@ -11,34 +11,39 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// Upload receives one masked update. ReadFrom runs on the connection's goroutine, and the event loop reads its
-// results only afterwards.
+// Upload receives one masked update, through one UploadBody at a time. That runs on the connection's goroutine, and the
+// event loop reads its results only afterwards.
 type Upload struct {
 	stallTimeout   time.Duration
-	domain         wire.Domain
 	parameterCount int
 	receivedBytes  atomic.Int64
 	// limit is nil for a remote upload.
-	limit            *uploadLimit
-	needsSmallWindow bool
-	// isReleased is set once the gateway has dropped the submission, hasReader from the start of ReadFrom on, and
-	// isReading until its end.
-	isReleased, hasReader, isReading atomic.Bool
+	limit *uploadLimit
+	// body is the latest one, and belongs to the event loop.
+	body *UploadBody
+	// isReleased is set once the gateway has dropped the update, and isReading while a body is read.
+	isReleased, isReading atomic.Bool
 	// isSpooling is set during each write to the update's file.
-	isSpooling         atomic.Bool
-	needsNewConnection atomic.Bool
+	isSpooling atomic.Bool
 
-	update *maskedUpdate
+	// hasher has the first chunkCount chunks, which update holds.
+	hasher     wire.BulkHasher
+	chunkCount int
+	update     *maskedUpdate
 	// isRead is set once all bytes are read. refusal is set instead if a value is invalid or the file has failed.
 	isRead  bool
 	refusal *protocol.Response
 
-	// startedAt, stepEndBytes, observedBytes and observedAt belong to the event loop.
+	uploadProgress
+}
+
+// uploadProgress describes the latest body of an upload, and belongs to the event loop.
+type uploadProgress struct {
 	stepEndBytes  int64
 	startedAt     time.Time
 	observedBytes int64
 	observedAt    time.Time
-	// sampledBytes had arrived at sampledAt, when wasTooSlow was decided. They belong to the event loop too.
+	// sampledBytes had arrived at sampledAt, when wasTooSlow was decided.
 	sampledBytes int64
 	sampledAt    time.Time
 	wasTooSlow   bool
@@ -50,31 +55,21 @@ type Upload struct {
 // GetSizeBytes returns the size of the masked update.
 func (upload *Upload) GetSizeBytes() int { return field.ElementSize * upload.parameterCount }
 
-// NeedsNewConnection reports that the connection should be closed, so that the workstation repeats the upload.
-// It is safe for concurrent use.
-func (upload *Upload) NeedsNewConnection() bool {
-	return upload.needsNewConnection.Load() && upload.isReading.Load()
+// getStoredBytes returns the part of the update that a further body need not repeat. No body may be reading.
+func (upload *Upload) getStoredBytes() int {
+	return min(field.ElementSize*uploadChunkLength*upload.chunkCount, upload.GetSizeBytes())
 }
 
-// NeedsSmallWindow implements session.Upload.
-func (upload *Upload) NeedsSmallWindow() bool { return upload.needsSmallWindow }
-
-// ReadFrom reads GetSizeBytes bytes from reader. A second call fails.
-// It frees the buffer of a dropped submission at once, so a workstation cannot hold one for each of its connections.
-func (upload *Upload) ReadFrom(reader io.Reader) (int64, error) {
-	hadReader := upload.hasReader.Swap(true)
-	if hadReader {
-		return 0, errors.New("the upload has already received a body")
+// startBody prepares the upload for its next connection, and measures its rates from now on.
+func (upload *Upload) startBody(now time.Time) *UploadBody {
+	upload.body = &UploadBody{upload: upload, startBytes: upload.getStoredBytes()}
+	startBytes := int64(upload.body.startBytes)
+	upload.receivedBytes.Store(startBytes)
+	upload.uploadProgress = uploadProgress{
+		startedAt: now, stepEndBytes: startBytes, observedBytes: startBytes, observedAt: now,
+		sampledBytes: startBytes, sampledAt: now, windowStartBytes: startBytes, windowStart: now,
 	}
-	upload.isReading.Store(true)
-	err := upload.readUpdate(progressReader{reader, upload})
-	upload.isReading.Store(false)
-	count := upload.receivedBytes.Load()
-	if errors.Is(err, errReleased) || upload.refusal != nil {
-		discardedCount, err := io.CopyN(io.Discard, reader, int64(upload.GetSizeBytes())-count)
-		return count + discardedCount, err
-	}
-	return count, err
+	return upload.body
 }
 
 // readUpdate sets upload.isRead or upload.refusal, unless source fails.
@@ -83,26 +78,30 @@ func (upload *Upload) readUpdate(source io.Reader) error {
 	if upload.isReleased.Load() {
 		return errReleased
 	}
+	if upload.isRead {
+		return nil // Workers may be reading the update.
+	}
 	update := upload.update
-	var values []uint32
 	var buffer *chunkBuffer
-	if update.file == nil {
-		values = make([]uint32, upload.parameterCount)
-	} else {
+	if update.file != nil {
 		buffer = chunkBuffers.Get().(*chunkBuffer)
 		defer chunkBuffers.Put(buffer)
+	} else if update.values == nil {
+		update.values = make([]uint32, upload.parameterCount)
 	}
-	hasher := protocol.NewUpdateHasher(upload.domain)
-	for index := range countChunks(upload.parameterCount) {
-		start := index * uploadChunkLength
+	for ; upload.chunkCount < countChunks(upload.parameterCount); upload.chunkCount++ {
+		start := upload.chunkCount * uploadChunkLength
 		var chunk []uint32
 		if update.file == nil {
-			chunk = getChunk(values, index)
+			chunk = getChunk(update.values, upload.chunkCount)
 		} else {
 			chunk = buffer[:min(uploadChunkLength, upload.parameterCount-start)]
 		}
 		content := field.AsBytes(chunk)
 		if _, err := io.ReadFull(source, content); err != nil {
+			if errors.Is(err, errReleased) {
+				update.values = nil
+			}
 			return err
 		}
 		if !field.IsCanonical(chunk) {
@@ -110,7 +109,7 @@ func (upload *Upload) readUpdate(source io.Reader) error {
 				"the update has a value of %d or more at or after index %d", field.Modulus, start)
 			return nil
 		}
-		if _, err := hasher.Write(content); err != nil {
+		if _, err := upload.hasher.Write(content); err != nil {
 			return err
 		}
 		if update.file == nil {
@@ -124,23 +123,26 @@ func (upload *Upload) readUpdate(source io.Reader) error {
 			return nil
 		}
 	}
-	update.values = values
-	update.digest = hasher.GetDigest()
+	update.digest = upload.hasher.GetDigest()
 	upload.isRead = true
 	return nil
 }
 
 var errReleased = errors.New("the gateway has dropped the upload")
 
-// progressReader counts the bytes of upload, and fails once that is released.
+// progressReader counts the bytes of upload, and fails once that is released or body is replaced.
 type progressReader struct {
 	source io.Reader
 	upload *Upload
+	body   *UploadBody
 }
 
 func (reader progressReader) Read(buffer []byte) (int, error) {
 	if reader.upload.isReleased.Load() {
 		return 0, errReleased
+	}
+	if reader.body.isReplaced.Load() {
+		return 0, errBodyReplaced
 	}
 	count, err := reader.source.Read(buffer)
 	reader.upload.receivedBytes.Add(int64(count))

@@ -140,7 +140,8 @@ func TestOnlyATrickleThatWouldMissTheLastBatchIsRestarted(t *testing.T) {
 		"slow link":         {250_000, fastRate, time.Minute, false},
 	} {
 		start := time.Unix(1, 0)
-		upload := &Upload{parameterCount: sizeBytes / 4, stallTimeout: time.Second, windowStart: start}
+		upload := &Upload{parameterCount: sizeBytes / 4, stallTimeout: time.Second}
+		upload.windowStart = start
 		upload.isReading.Store(true)
 		upload.receivedBytes.Store(test.bytesPerSecond * int64(window/time.Second))
 		limit := uploadLimit{wasSaturated: true, bestUploadRate: test.bestUploadRate}

@@ -11,7 +11,7 @@ import (
 	"tavora.example/fedledger/internal/transfer"
 )
 
-// finishUpload queues the update that Upload.ReadFrom has read. connection gets a commitment or a refusal.
+// finishUpload queues the update that UploadBody.ReadFrom has read. connection gets a commitment or a refusal.
 func (gateway *Gateway) finishUpload(connection *Connection) {
 	submission := connection.submission
 	submissions := gateway.submissions
@@ -24,7 +24,7 @@ func (gateway *Gateway) finishUpload(connection *Connection) {
 		connection.Close()
 	case submissions.findEqualUpdate(submission) != nil:
 		submissions.mergeSubmission(submission, submissions.findEqualUpdate(submission))
-	case submissions.hasSelectedSubmission(submission.workstation):
+	case submissions.hasSelectedSubmission(submission.workstation), submission.awaitsEarlierBatch():
 		// Only a countersignature shows which of the two updates is the workstation's own.
 		gateway.storage.completeUpdate(submission)
 		submission.setState(submissionDeferred)
@@ -81,7 +81,8 @@ func (gateway *Gateway) startQueuedUploads() {
 		if isRemote {
 			hasRoom = activeCounts[submission.home] < maxRemoteUploadCount
 		}
-		if submission.state == submissionQueued && hasRoom &&
+		if submission.state == submissionQueued && (hasRoom || gateway.submissions.hasCompleteUpload(submission)) &&
+			!gateway.submissions.awaitsEarlierReader(submission) &&
 			gateway.submissions.freeUploadSlot(submission.workstation) {
 			gateway.startUpload(submission)
 			if !isRemote {
@@ -90,9 +91,9 @@ func (gateway *Gateway) startQueuedUploads() {
 		}
 		if !isRemote && submission.state == submissionUploading {
 			upload := submission.upload
-			own.countUpload(submission.workstation, upload.receivedBytes.Load(), now.Sub(upload.startedAt),
-				upload.getIdleTime(now))
-			if !upload.needsNewConnection.Load() && own.isBackingOff(upload, now, lastSealTime) {
+			own.countUpload(submission.workstation, upload.receivedBytes.Load()-int64(upload.body.startBytes),
+				now.Sub(upload.startedAt), upload.getIdleTime(now))
+			if !upload.body.needsNewConnection.Load() && own.isBackingOff(upload, now, lastSealTime) {
 				gateway.submissions.restartUpload(submission)
 			}
 		}
@@ -122,7 +123,7 @@ func (gateway *Gateway) countOverdueUploads(lastSealTime time.Time) (overdueCoun
 
 // restartUpload closes the connection of submission, and keeps the phase open for the workstation's next request.
 func (list *submissionList) restartUpload(submission *Submission) {
-	submission.upload.needsNewConnection.Store(true)
+	submission.upload.body.needsNewConnection.Store(true)
 	delete(list.hasLateUpload, submission.workstation)
 	list.restartDeadlines[submission.workstation] = submission.upload.observedAt.Add(list.getGracePeriod())
 }
@@ -140,20 +141,23 @@ func (list *submissionList) awaitsRestartedUpload() bool {
 
 func (gateway *Gateway) startUpload(submission *Submission) {
 	submission.setState(submissionUploading)
-	submission.upload = &Upload{
-		update:         &maskedUpdate{},
-		domain:         gateway.Round.Domain,
-		parameterCount: gateway.Round.Layout.ParameterCount,
-		stallTimeout:   gateway.TimeoutFactor.Scale(transfer.StallTimeout),
-		startedAt:      gateway.Host.Now(),
-		observedAt:     gateway.Host.Now(),
-		windowStart:    gateway.Host.Now(),
-		sampledAt:      gateway.Host.Now(),
+	gateway.submissions.resumeUpload(submission)
+	isOwn := !gateway.isRemote(submission.hospital)
+	if submission.upload == nil {
+		submission.upload = &Upload{
+			update:         &maskedUpdate{},
+			hasher:         protocol.NewUpdateHasher(gateway.Round.Domain),
+			parameterCount: gateway.Round.Layout.ParameterCount,
+			stallTimeout:   gateway.TimeoutFactor.Scale(transfer.StallTimeout),
+		}
+		if isOwn {
+			submission.upload.limit = &gateway.ownUploads
+		}
+		gateway.storage.assignStorage(submission)
 	}
-	if !gateway.isRemote(submission.hospital) {
-		submission.upload.limit = &gateway.ownUploads
-		submission.upload.needsSmallWindow = gateway.ownUploads.needsSmallWindow()
-	}
-	gateway.storage.assignStorage(submission)
-	submission.respond(&protocol.Response{ReceiptWithin: gateway.sealer.estimateReceiptDelay(submission.hospital)})
+	body := submission.upload.startBody(gateway.Host.Now())
+	body.needsSmallWindow = isOwn && gateway.ownUploads.needsSmallWindow()
+	submission.respond(&protocol.Response{
+		ReceivedBytes: body.startBytes, ReceiptWithin: gateway.sealer.estimateReceiptDelay(submission.hospital),
+	})
 }

@@ -37,6 +37,9 @@ type uploadStorage struct {
 }
 
 func (storage *uploadStorage) releaseAll() {
+	for workstation := range storage.submissions.retainedUploads {
+		storage.submissions.releaseRetainedUpload(workstation)
+	}
 	for _, upload := range storage.uploads {
 		storage.deleteFile(upload.update)
 	}
@@ -142,6 +145,7 @@ func (storage *uploadStorage) sealRunningSum(hospital identity.HospitalIndex, ba
 
 // releaseUnusedStorage frees the memory and the files of the uploads that no submission, batch or connection needs.
 func (storage *uploadStorage) releaseUnusedStorage() {
+	storage.submissions.releaseExpiredUploads()
 	if !slices.ContainsFunc(storage.uploads, func(upload *Upload) bool { return upload.isReleased.Load() }) {
 		return
 	}
@@ -178,6 +182,9 @@ func (storage *uploadStorage) listSummableUploads() (uploads []*Upload) {
 		if submission.upload != nil {
 			uploads = append(uploads, submission.upload)
 		}
+	}
+	for _, retained := range storage.submissions.retainedUploads {
+		uploads = append(uploads, retained.Upload)
 	}
 	for _, sealed := range storage.bundles.live {
 		uploads = append(uploads, getBatch(sealed).uploads...)

@@ -27,6 +27,11 @@ const (
 // That validator has memory for residentUpdateCount updates.
 func startSpooling(t *testing.T) (*nodetest.Cluster, *memoryspool.Spool, []*nodetest.Workstation) {
 	cluster := nodetest.NewClusterOfSize(t, 4, spooledHospitalSize, spooledParameterCount)
+	spool, own := enableSpool(cluster)
+	return cluster, spool, own
+}
+
+func enableSpool(cluster *nodetest.Cluster) (*memoryspool.Spool, []*nodetest.Workstation) {
 	spool := &memoryspool.Spool{}
 	validator := cluster.Validators[0]
 	validator.Spool = spool
@@ -36,7 +41,7 @@ func startSpooling(t *testing.T) (*nodetest.Cluster, *memoryspool.Spool, []*node
 	cluster.RunFor(5 * time.Second)
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)
-	return cluster, spool, cluster.Workstations[:spooledHospitalSize]
+	return spool, cluster.Workstations[:spooledHospitalSize]
 }
 
 func openUploadSession(cluster *nodetest.Cluster, workstation *nodetest.Workstation) nodetest.Session {

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // observedFile calls onWrite during each write.
@@ -19,10 +22,12 @@ func (file observedFile) Write(content []byte) (int, error) {
 
 func TestOldUploadCountsTowardTheLimitOnlyWhileItWaitsForTheSpool(t *testing.T) {
 	upload := &Upload{update: &maskedUpdate{}, parameterCount: 1, stallTimeout: time.Second}
+	upload.hasher = protocol.NewUpdateHasher(wire.Domain{})
+	body := upload.startBody(time.Time{})
 	now := upload.startedAt.Add(upload.stallTimeout)
 	var isCountedInWrite bool
 	upload.update.file = observedFile{onWrite: func() { isCountedInWrite = upload.isLimitedByGateway(now) }}
-	_, err := upload.ReadFrom(bytes.NewReader(make([]byte, upload.GetSizeBytes())))
+	_, err := body.ReadFrom(bytes.NewReader(make([]byte, upload.GetSizeBytes())))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -29,6 +29,9 @@ type Workstation struct {
 	TensorFormats model.TensorFormats
 	// IsRepeated and IsClipped are those of protocol.Request.
 	IsRepeated, IsClipped bool
+	// UploadID is that of protocol.Request, and ReceivedBytes that of the last accepted upload.
+	UploadID      uint64
+	ReceivedBytes int
 
 	Trust         *submission.Trust
 	Opening       *submission.Opening
@@ -130,7 +133,9 @@ func (workstation *Workstation) SendUpdate(gateway *Validator, reply func(Sessio
 			reply(session, response)
 			return
 		}
-		_, err := session.GetUpload().ReadFrom(bytes.NewReader(field.AsBytes(workstation.Update.GetVector())))
+		workstation.ReceivedBytes = response.ReceivedBytes
+		body := field.AsBytes(workstation.Update.GetVector())[response.ReceivedBytes:]
+		_, err := session.GetUpload().ReadFrom(bytes.NewReader(body))
 		cluster.RequireNoError(err)
 		workstation.send(session, protocol.Request{Operation: protocol.FinishUpload}, reply)
 	})
@@ -143,6 +148,7 @@ func (workstation *Workstation) send(
 	request.NormLevels = workstation.NormLevels
 	request.TensorFormats = workstation.TensorFormats
 	request.IsRepeated = workstation.IsRepeated
+	request.UploadID = workstation.UploadID
 	session.HandleRequest(&request, func(response *protocol.Response) {
 		workstation.cluster.RunAfter(jobDuration, func() { reply(session, response) })
 	})
