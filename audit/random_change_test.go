@@ -107,6 +107,7 @@ func (ledger *randomLedger) drawConsortiumChange() governance.Change {
 			governance.Change{Kind: governance.SetQuota, Name: name, Quota: ledger.random.IntN(5)},
 			governance.Change{Kind: governance.SetSampleQuota, Name: name, SampleQuota: ledger.random.Uint64N(400)},
 			governance.Change{Kind: governance.SetLinkRate, Name: name, LinkMbitPerSecond: 50},
+			governance.Change{Kind: governance.SetLocalRate, Name: name, LocalMbitPerSecond: 80},
 			governance.Change{Kind: governance.AddAuditor, Name: "auditor", Key: auditorKey},
 			governance.Change{Kind: governance.RemoveAuditor, Name: "auditor"})
 	}

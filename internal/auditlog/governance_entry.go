@@ -91,6 +91,8 @@ type Hospital struct {
 	IsMember bool `json:"member,omitempty"`
 	// LinkMbitPerSecond is the approved link rate, and absent for the default.
 	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitempty"`
+	// LocalMbitPerSecond is the approved rate of its local network, and absent without one.
+	LocalMbitPerSecond uint32 `json:"local_mbit_s,omitempty"`
 }
 
 // Workstation holds the whole new record of a workstation that was enrolled, changed or revoked. A name identifies

@@ -53,6 +53,8 @@ func newProposeCommand() *cobra.Command {
 			governance.SetSampleQuota, parseChange),
 		newChangeCommand("link-rate NAME MBIT_S", "Change the approved rate of a hospital's link",
 			governance.SetLinkRate, parseChange),
+		newChangeCommand("local-rate NAME MBIT_S", "Approve the total rate from a hospital's workstations to its gateway",
+			governance.SetLocalRate, parseChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettings),
 		newChangeCommand("configuration KEY=VALUE...", "Change what every trainer receives; KEY= removes a key",
 			governance.SetConfiguration, parseChange),
@@ -187,6 +189,10 @@ func parseChange(_ context.Context, draft *proposalDraft, arguments []string) (e
 		}
 	case governance.SetLinkRate:
 		if draft.LinkMbitPerSecond, err = membership.ParseLinkRate(arguments[1]); err != nil {
+			return err
+		}
+	case governance.SetLocalRate:
+		if draft.LocalMbitPerSecond, err = membership.ParseLinkRate(arguments[1]); err != nil {
 			return err
 		}
 	case governance.AddAuditor:

@@ -28,14 +28,17 @@ func writeMembers(
 	totalQuota := sumSampleQuotas(hospitals)
 	fmt.Fprintln(table, "\nhospital\tquota\tsuspended\tkey@address\tsample quota\tenrolled samples\tlink")
 	for _, hospital := range hospitals {
-		var role string
+		var localRate, role string
+		if hospital.LocalMbitPerSecond != 0 {
+			localRate = fmt.Sprintf(", local %d Mbit/s", hospital.LocalMbitPerSecond)
+		}
 		if hospital.IsMember {
 			role = "\tmember"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\t%d Mbit/s%s\n",
+		fmt.Fprintf(table, "%s\t%d\t%t\t%v@%s\t%s\t%d\t%d Mbit/s%s%s\n",
 			hospital.Name, hospital.Quota, hospital.IsSuspended, hospital.Key.FormatWithChecksum(), hospital.Address,
 			formatSampleQuota(hospital.SampleQuota, totalQuota), enrolledSamples[hospital.Name],
-			hospital.GetLinkMbitPerSecond(), role)
+			hospital.GetLinkMbitPerSecond(), localRate, role)
 	}
 	if len(auditors) > 0 {
 		fmt.Fprintln(table, "\nauditor\tkey\treads")

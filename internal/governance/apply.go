@@ -185,6 +185,8 @@ func (change *Change) applyToHospital(members *membership.Membership) error {
 			return fmt.Errorf("link_mbit_s=0, expected 1 to %d", membership.MaxLinkMbitPerSecond)
 		}
 		hospital.LinkMbitPerSecond = change.LinkMbitPerSecond
+	case SetLocalRate:
+		hospital.LocalMbitPerSecond = change.LocalMbitPerSecond
 	case SetSampleQuota:
 		return setSampleQuota(members, hospital, change.SampleQuota)
 	default:

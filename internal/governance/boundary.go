@@ -238,7 +238,8 @@ func (boundary *Boundary) listChangedRecords(next *membership.Membership) (entri
 			IsMember:    hospital.IsMember,
 			IsRemoved:   membership.FindHospital(next.Hospitals, hospital.Name) < 0,
 
-			LinkMbitPerSecond: hospital.LinkMbitPerSecond,
+			LinkMbitPerSecond:  hospital.LinkMbitPerSecond,
+			LocalMbitPerSecond: hospital.LocalMbitPerSecond,
 		}
 	}
 	for _, hospital := range current.Hospitals {

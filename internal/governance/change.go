@@ -31,6 +31,7 @@ const (
 	SetQuota        Kind = "set_quota"        // Name, Quota
 	SetSampleQuota  Kind = "set_sample_quota" // Name, SampleQuota
 	SetLinkRate     Kind = "set_link_rate"    // Name, LinkMbitPerSecond
+	SetLocalRate    Kind = "set_local_rate"   // Name, LocalMbitPerSecond
 	SetSettings     Kind = "set_settings"     // Settings
 	SetModel        Kind = "set_model"        // Model, Manifest, ManifestDigest
 	PauseTraining   Kind = "pause_training"
@@ -74,6 +75,8 @@ type Change struct {
 	SampleQuota uint64 `json:"sample_quota,omitzero"`
 	// LinkMbitPerSecond is 0 for the default.
 	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitzero"`
+	// LocalMbitPerSecond is that of membership.Hospital.
+	LocalMbitPerSecond uint32 `json:"local_mbit_s,omitzero"`
 	// CanReadModels gives an auditor the models and the aggregates besides the log.
 	CanReadModels bool `json:"read_models,omitzero"`
 	// RequestProof binds ShareKey to Key.
@@ -177,6 +180,13 @@ func (change *Change) describeKind() (text string, stated Change) {
 	case SetLinkRate:
 		stated.LinkMbitPerSecond = change.LinkMbitPerSecond
 		text = fmt.Sprintf("set the link rate of hospital %q to %d Mbit/s", change.Name, change.LinkMbitPerSecond)
+		return text, stated
+	case SetLocalRate:
+		if change.LocalMbitPerSecond == 0 {
+			return "", stated // Protocol 5 lacks the field, and refused the kind as unknown.
+		}
+		stated.LocalMbitPerSecond = change.LocalMbitPerSecond
+		text = fmt.Sprintf("set the local rate of hospital %q to %d Mbit/s", change.Name, change.LocalMbitPerSecond)
 		return text, stated
 	case AddAuditor:
 		stated.Key = change.Key

@@ -26,6 +26,25 @@ func TestOnlyAQuorumChangesALinkRate(t *testing.T) {
 	}
 }
 
+func TestOnlyAQuorumApprovesALocalRate(t *testing.T) {
+	newChange := func(mbitPerSecond uint32) Change {
+		return Change{Kind: SetLocalRate, Name: "hospital-0", LocalMbitPerSecond: mbitPerSecond}
+	}
+	ledger := newTestLedger(t, 4)
+	ledger.requireRefused(0, newProposeAction(newChange(0)), `unknown kind "set_local_rate"`)
+	ledger.requireRefused(0, newProposeAction(newChange(100_001)), "local_mbit_s=100001")
+	ledger.requireAccepted(0, newProposeAction(newChange(1)))
+	ledger.finishRound()
+	if actual := ledger.members.Hospitals[0].LocalMbitPerSecond; actual != 0 {
+		t.Errorf("one approval gives a local rate of %d Mbit/s, expected none", actual)
+	}
+	ledger.proposeChange(newChange(30), 1, 2, 3)
+	ledger.finishRound()
+	if actual := ledger.members.Hospitals[0]; actual.LocalMbitPerSecond != 30 || actual.IsSuspended {
+		t.Errorf("a quorum gives %+v, expected an active hospital with a local rate of 30 Mbit/s", actual)
+	}
+}
+
 func TestRequestStatesALinkRateOnlyForANewHospital(t *testing.T) {
 	newChange := func(kind Kind, name string) Change {
 		keyName := "new key of " + name

@@ -59,6 +59,8 @@ func (change *Change) ListCurrentValues(members *membership.Membership) map[stri
 		return map[string]string{"sample_quota": fmt.Sprint(hospital.SampleQuota)}
 	case change.Kind == SetLinkRate:
 		return map[string]string{"link_mbit_s": fmt.Sprint(hospital.GetLinkMbitPerSecond())}
+	case change.Kind == SetLocalRate:
+		return map[string]string{"local_mbit_s": fmt.Sprint(hospital.LocalMbitPerSecond)}
 	case study == nil || change.Kind == CreateStudy:
 		return nil
 	case change.Kind == SetTerms && study.Terms != nil:

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
@@ -19,7 +20,7 @@ const (
 	// LargeHospitalSize is the number of workstations from which a gateway queues the uploads of its hospital. The
 	// bound has time for the further updates.
 	LargeHospitalSize = 64
-	// localMbitPerSecond is the rate that the bound assumes for a local network: half of Gigabit Ethernet.
+	// localMbitPerSecond is the rate that the bound assumes without an approved one: half of Gigabit Ethernet.
 	localMbitPerSecond = 500
 )
 
@@ -97,20 +98,33 @@ func (bounds DrainBounds) GetSplitTime(hospital *Hospital) time.Duration {
 	return time.Duration(bounds.splitCount) * (bounds.GetBatchTime(hospital) + 2*bounds.evidenceTime)
 }
 
-// GetLocalUploadTime returns the time in which a hospital's local network carries uploadCount updates.
-func (bounds DrainBounds) GetLocalUploadTime(uploadCount int) time.Duration {
-	localNetwork := Hospital{LinkMbitPerSecond: localMbitPerSecond}
+// GetLocalUploadTime returns the time in which the local network of hospital carries uploadCount updates.
+func (bounds DrainBounds) GetLocalUploadTime(hospital *Hospital, uploadCount int) time.Duration {
+	localNetwork := Hospital{LinkMbitPerSecond: cmp.Or(hospital.LocalMbitPerSecond, localMbitPerSecond)}
 	return localNetwork.computeLinkTime(uploadCount, bounds.updateBytes)
+}
+
+// getQueueTime returns N, the part of GetUploadBound that is for the local network. With an approved rate, it covers
+// all workstations.
+func (bounds DrainBounds) getQueueTime(hospital *Hospital) time.Duration {
+	if hospital.LocalMbitPerSecond != 0 {
+		return bounds.GetLocalUploadTime(hospital, hospital.Quota)
+	}
+	return bounds.GetLocalUploadTime(hospital, max(0, hospital.Quota-LargeHospitalSize))
 }
 
 // GetUploadBound returns H(h), the bound of hospital after the upload deadline. The standby's repetition is split too.
 func (bounds DrainBounds) GetUploadBound(hospital *Hospital) time.Duration {
 	return bounds.gracePeriod + bounds.GetDeliveryTime(hospital) + bounds.GetRedraftTime(hospital) +
-		2*bounds.GetSplitTime(hospital) + bounds.GetLocalUploadTime(max(0, hospital.Quota-LargeHospitalSize))
+		2*bounds.GetSplitTime(hospital) + bounds.getQueueTime(hospital)
 }
 
-// GetRemoteUploadTime returns the time in which the link of hospital carries uploadCount updates.
+// GetRemoteUploadTime returns the time in which the link of hospital carries uploadCount updates, or its approved local
+// network if that is slower.
 func (bounds DrainBounds) GetRemoteUploadTime(hospital *Hospital, uploadCount int) time.Duration {
+	if hospital.LocalMbitPerSecond != 0 && hospital.LocalMbitPerSecond < hospital.GetLinkMbitPerSecond() {
+		return bounds.GetLocalUploadTime(hospital, uploadCount)
+	}
 	return hospital.computeLinkTime(uploadCount, bounds.updateBytes)
 }
 

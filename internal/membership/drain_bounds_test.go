@@ -18,6 +18,24 @@ func TestBoundOfALargeHospitalIncludesItsLocalNetwork(t *testing.T) {
 	}
 }
 
+func TestApprovedLocalRateChangesOnlyTheBoundOfItsHospital(t *testing.T) {
+	hospitals := slices.Repeat([]membership.Hospital{{Quota: 400, LinkMbitPerSecond: 1000}}, 60)
+	hospitals[1].LocalMbitPerSecond = 100
+	hospitals[2].LocalMbitPerSecond = 10_000
+	hospitals[3].LocalMbitPerSecond = 20
+	hospitals[3].Quota = 9
+	settings := membership.GetDefaultSettings(membership.PrivacyExact)
+	bounds := membership.NewDrainBounds(hospitals, &settings, 5e6)
+	for index, expected := range []time.Duration{138, 730, 26, 99} {
+		if actual := bounds.GetUploadBound(&hospitals[index]).Round(time.Second); actual != expected*time.Second {
+			t.Errorf("the bound of hospital %d is %v, expected %d s", index, actual, expected)
+		}
+	}
+	if actual := bounds.GetRemoteUploadTime(&hospitals[3], 9); actual != 80*time.Second {
+		t.Errorf("the uploads to other hospitals get %v, expected the 80 s of the local network", actual)
+	}
+}
+
 // The expected values are those of docs/protocol.md.
 func TestDrainBounds(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -26,9 +26,11 @@ func (hospital *Hospital) GetLinkBytesPerSecond() int64 {
 }
 
 // ValidateLinkRate accepts 0, which selects the default.
-func ValidateLinkRate(mbitPerSecond uint32) error {
+func ValidateLinkRate(mbitPerSecond uint32) error { return validateRate("link_mbit_s", mbitPerSecond) }
+
+func validateRate(name string, mbitPerSecond uint32) error {
 	if mbitPerSecond > MaxLinkMbitPerSecond {
-		return fmt.Errorf("link_mbit_s=%d, expected at most %d", mbitPerSecond, MaxLinkMbitPerSecond)
+		return fmt.Errorf("%s=%d, expected at most %d", name, mbitPerSecond, MaxLinkMbitPerSecond)
 	}
 	return nil
 }
@@ -37,7 +39,7 @@ func ValidateLinkRate(mbitPerSecond uint32) error {
 func ParseLinkRate(text string) (mbitPerSecond uint32, err error) {
 	rate, err := strconv.ParseUint(text, 10, 32)
 	if err != nil || rate < 1 || rate > MaxLinkMbitPerSecond {
-		return 0, fmt.Errorf("the link rate is %q, expected a whole number of Mbit/s from 1 to %d",
+		return 0, fmt.Errorf("the rate is %q, expected a whole number of Mbit/s from 1 to %d",
 			text, MaxLinkMbitPerSecond)
 	}
 	return uint32(rate), nil

@@ -32,6 +32,9 @@ type Hospital struct {
 	// LinkMbitPerSecond is the link rate that the founders or a quorum have approved, or 0 for the default. A hospital
 	// cannot set it alone, because a low rate lets its gateway hold each phase longer.
 	LinkMbitPerSecond uint32 `json:"link_mbit_s,omitempty"`
+	// LocalMbitPerSecond is the approved total rate from the hospital's workstations to its gateway, or 0 for none. It
+	// needs the same approval.
+	LocalMbitPerSecond uint32 `json:"local_mbit_s,omitempty"`
 }
 
 // Workstation is one enrollment. Its ID is its index in Membership.Workstations. ID, name and hospital never change.

@@ -127,7 +127,8 @@ func (membership *Membership) ValidateRecords() error {
 }
 
 func (hospital *Hospital) validateRecord(enrolledCount int) error {
-	if err := cmp.Or(ValidateAddress(hospital.Address), ValidateLinkRate(hospital.LinkMbitPerSecond)); err != nil {
+	if err := cmp.Or(ValidateAddress(hospital.Address), ValidateLinkRate(hospital.LinkMbitPerSecond),
+		validateRate("local_mbit_s", hospital.LocalMbitPerSecond)); err != nil {
 		return err
 	}
 	if enrolledCount > hospital.Quota || hospital.Quota > MaxWorkstations {

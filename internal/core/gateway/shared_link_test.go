@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/core/session"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -178,11 +178,20 @@ func (reader slowReader) Read(buffer []byte) (int, error) {
 
 // uploadPastTheDeadline returns an error unless a punctual upload that ends lateTime after the deadline is credited.
 // At 500 Mbit/s, the hospital's updates beyond the first 64 need 12 s. Without those, the last batch is due after 11 s.
-func uploadPastTheDeadline(t *testing.T, lateTime time.Duration) error {
+// A quorum first approves localMbitPerSecond, unless that is 0.
+func uploadPastTheDeadline(t *testing.T, lateTime time.Duration, localMbitPerSecond uint32) error {
 	const workstationCount, chunkCount = 224, 8
 	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, chunkCount<<17, func(settings *membership.Settings) {
 		settings.MinSurvivorFraction = 0.01
 	})
+	if localMbitPerSecond != 0 {
+		cluster.ApproveChange(governance.Change{
+			Kind: governance.SetLocalRate, Name: "hospital-0", LocalMbitPerSecond: localMbitPerSecond,
+		})
+		cluster.WaitForAll("round 2", func(validator *nodetest.Validator) bool {
+			return validator.Node.GetStatus().Round == 2
+		})
+	}
 	var members []*nodetest.Workstation
 	for hospital := range slices.Chunk(cluster.Workstations, workstationCount) {
 		members = append(members, hospital[:6]...)
@@ -191,7 +200,8 @@ func uploadPastTheDeadline(t *testing.T, lateTime time.Duration) error {
 	own := members[0]
 	cluster.Mask(own)
 	connection := own.Home.Node.OpenSession(own.Key.GetPublicKey())
-	connection.HandleRequest(&protocol.Request{Operation: protocol.BeginUpload, Round: 1}, func(*protocol.Response) {})
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: own.GetRound()}
+	connection.HandleRequest(&request, func(*protocol.Response) {})
 	cluster.WaitUntil("the start of the upload", func() bool { return connection.GetUpload() != nil })
 	body := bytes.NewReader(field.AsBytes(own.Update.GetVector()))
 	interval := (nodetest.PhaseTimeout + lateTime) / chunkCount
@@ -207,15 +217,22 @@ func uploadPastTheDeadline(t *testing.T, lateTime time.Duration) error {
 }
 
 func TestBoundOfALargeHospitalHasTimeForItsLocalNetwork(t *testing.T) {
-	if err := uploadPastTheDeadline(t, 22*time.Second); err != nil {
+	if err := uploadPastTheDeadline(t, 22*time.Second, 0); err != nil {
 		t.Errorf("the upload is refused with %v, expected a credit", err)
 	}
 }
 
+// At 240 Mbit/s, all updates need 35 s.
 func TestLocalNetworkThatOutlastsTheBoundCostsNoCredit(t *testing.T) {
-	knownissue.ExpectFailure(t, "a hospital that exceeds its bound cannot be told from a liar", func() error {
-		return uploadPastTheDeadline(t, 35*time.Second)
-	})
+	if err := uploadPastTheDeadline(t, 35*time.Second, 240); err != nil {
+		t.Errorf("the upload is refused with %v, expected a credit at the approved local rate", err)
+	}
+}
+
+func TestHospitalCannotExtendItsBoundWithoutAnApprovedLocalRate(t *testing.T) {
+	if uploadPastTheDeadline(t, 35*time.Second, 0) == nil {
+		t.Error("the phase has waited 35 s for the upload, expected it to end at the bound of 31 s")
+	}
 }
 
 // The last uploads have no queued colleague that would keep the phase open for their repetition.

@@ -109,11 +109,12 @@ func (gateway *Gateway) startQueuedUploads() {
 // carries all a grace period before lastSealTime. Faulty workstations that imitate a full link thus cost only time.
 func (gateway *Gateway) countOverdueUploads(lastSealTime time.Time) (overdueCount int) {
 	remainingTime := lastSealTime.Sub(gateway.Host.Now()) - gateway.getGracePeriod()
+	hospital := &gateway.Round.Membership.Hospitals[gateway.Hospital]
 	queuedCount := 0
 	for _, submission := range gateway.submissions.admitted {
 		if submission.state == submissionQueued && !gateway.isRemote(submission.hospital) {
 			queuedCount++
-			if gateway.bounds.GetLocalUploadTime(queuedCount) > remainingTime {
+			if gateway.bounds.GetLocalUploadTime(hospital, queuedCount) > remainingTime {
 				overdueCount++
 			}
 		}

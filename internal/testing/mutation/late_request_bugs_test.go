@@ -24,6 +24,18 @@ var lateRequestBugs = []bug{{
 	original: "(own.hasRoom() || overdueCount > 0)", replacement: "own.hasRoom()",
 	detectors: []string{"core/gateway.TestFaultyWorkstationsInAllSlotsCostAColleagueNoCredit"},
 }, {
+	name: "an upload continues one with another ID", file: "core/gateway/upload_resumption.go",
+	original: "retained != nil && retained.id == submission.uploadID", replacement: "retained != nil",
+	detectors: []string{"core/gateway.TestOnlyTheSameWorkstationAndIDContinueAnUpload"},
+}, {
+	name: "a continued update is sealed beside its earlier batch", file: "core/gateway/upload_resumption.go",
+	original: "return submission.earlierBatch != nil", replacement: "return false",
+	detectors: []string{"core/gateway.TestContinuedUpdateIsNotSealedBesideTheBatchThatItHasSigned"},
+}, {
+	name: "a lost connection ends a punctual upload after the deadline", file: "core/gateway/upload_resumption.go",
+	original: "return retained != nil && retained.hasAdvanced()", replacement: "return false && retained.hasAdvanced()",
+	detectors: []string{"core/gateway.TestPunctualUploadIsCreditedAfterSeveralLostConnectionsPastTheDeadline"},
+}, {
 	name: "an upload to a failed remote gateway goes on", file: "client/failover/selection.go",
 	original: "operation.withdrawSilentUploads(output)", replacement: "",
 	detectors: []string{"testing/simulation.TestUploadsToAFailedRemoteGatewayDoNotShareTheLinkWithTheirRepetitions"},
