@@ -208,11 +208,11 @@ func (update *Update) beginUpload(ctx context.Context, attempt *attempt, uploadI
 	return attempt.call(ctx, request)
 }
 
-// finishUpload sends the bytes that the gateway lacks according to accepted, its answer to BeginUpload.
+// finishUpload sends the bytes that the gateway lacks according to response, its answer to BeginUpload.
 func (update *Update) finishUpload(
-	ctx context.Context, attempt *attempt, accepted *protocol.Response,
+	ctx context.Context, attempt *attempt, response *protocol.Response,
 ) (*protocol.Response, error) {
-	remainder, err := update.masked.GetRemainder(accepted.ReceivedBytes)
+	remainder, err := update.masked.GetRemainder(response.ReceivedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -220,12 +220,12 @@ func (update *Update) finishUpload(
 	pool.reportEvent(attempt.state.RecordUploadStart)
 	// The stated time counts from the last byte, and is capped so that a faulty gateway cannot hold the update.
 	maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
-	receiptWithin := min(accepted.ReceiptWithin, maxWait)
+	receiptWithin := min(response.ReceiptWithin, maxWait)
 	body := observedBody{remainder, func() {
 		pool.reportEvent(func(now time.Time) { attempt.state.RecordUploadEnd(now, receiptWithin) })
 	}}
 	request := protocol.Request{Operation: protocol.FinishUpload, Round: update.round.GetNumber()}
-	return attempt.callWithBody(ctx, request, update.masked.GetSizeBytes()-accepted.ReceivedBytes, body)
+	return attempt.callWithBody(ctx, request, update.masked.GetSizeBytes()-response.ReceivedBytes, body)
 }
 
 // observedBody calls onWritten after the last byte of body.

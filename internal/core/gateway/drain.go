@@ -98,10 +98,10 @@ func (list *submissionList) measureUnpausedTime() time.Duration {
 	return elapsed
 }
 
-// recordProgress reports whether the upload has received stepBytes since its last step, or waits for the spool.
+// recordProgress reports whether the upload has received stepBytes since its last step, or waits for the gateway.
 func (upload *Upload) recordProgress(stepBytes int64) (hasProgressed bool) {
 	receivedBytes := upload.receivedBytes.Load()
-	if receivedBytes-upload.stepEndBytes <= stepBytes && !upload.isSpooling.Load() {
+	if receivedBytes-upload.stepEndBytes <= stepBytes && !upload.isWaitingForGateway() {
 		return false
 	}
 	upload.stepEndBytes = receivedBytes

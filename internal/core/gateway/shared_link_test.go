@@ -119,6 +119,59 @@ func TestCongestedLinkGetsNoFurtherUploadAndRestartsTheStalledOnes(t *testing.T)
 	}
 }
 
+// Until they end, the uploads beyond the limit would overflow the link's queue and stall the heartbeats of all.
+func TestCongestionPausesTheUploadsBeyondTheLimitUntilEarlierOnesEnd(t *testing.T) {
+	const workstationCount, congestedCount, endedCount, stepInterval = 64, 24, 5, 200 * time.Millisecond
+	cluster, started := requestOwnUploads(t, workstationCount)
+	runSteps := func(stepCount int, isStalled func(index int) bool) {
+		for range stepCount {
+			cluster.RunFor(stepInterval)
+			for index, sendByte := range started.sendByteFunctions {
+				if !isStalled(index) && !started.uploads[index].IsPaused() {
+					sendByte()
+				}
+			}
+		}
+	}
+	requireRunningCount := func(expected int) {
+		t.Helper()
+		if actual := slices.IndexFunc(started.uploads, session.Upload.IsPaused); actual != expected {
+			t.Fatalf("the first paused upload has index %d, expected %d", actual, expected)
+		}
+	}
+	runSteps(10, func(int) bool { return false })
+	requireRunningCount(-1)
+	runSteps(9, func(index int) bool { return index < workstationCount/4 })
+	requireRunningCount(congestedCount)
+	for _, ended := range started.sessions[:endedCount] {
+		ended.Close()
+	}
+	cluster.RunFor(time.Millisecond)
+	requireRunningCount(congestedCount + endedCount)
+}
+
+// The colleague's upload starts last, so the congestion that the faulty workstations feign pauses it.
+func TestPausedUploadContinuesInTimeForTheLastBatch(t *testing.T) {
+	const faultyCount, stepInterval = 63, 500 * time.Millisecond
+	cluster, members := checkInLargeHospital(t, faultyCount+1, usePhaseLength(nodetest.PhaseTimeout))
+	started := &steppedUploads{}
+	started.requestUploads(t, members)
+	startedAt, wasPaused := cluster.GetTime(), false
+	for stepIndex := 0; !wasPaused || started.uploads[faultyCount].IsPaused(); stepIndex++ {
+		if elapsed := cluster.GetTime().Sub(startedAt); elapsed > nodetest.PhaseTimeout+2*time.Second {
+			t.Fatalf("wasPaused is %t after %v, expected a pause that has ended", wasPaused, elapsed)
+		}
+		cluster.RunFor(stepInterval)
+		for index, sendByte := range started.sendByteFunctions {
+			// A third of the faulty uploads stalls at any time.
+			if isStalled := index < faultyCount && (index+stepIndex/4)%3 == 0; !isStalled {
+				sendByte()
+			}
+		}
+		wasPaused = wasPaused || started.uploads[faultyCount].IsPaused()
+	}
+}
+
 // The bounds cover 16 faulty workstations of a hospital. They can feign a congestion, and each can hold two uploads.
 func TestFaultyWorkstationsCannotTakeAllSlotsOfACongestedLink(t *testing.T) {
 	const faultyCount, stepInterval = 16, 200 * time.Millisecond

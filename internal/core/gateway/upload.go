@@ -37,8 +37,9 @@ type Upload struct {
 	uploadProgress
 }
 
-// uploadProgress describes the latest body of an upload, and belongs to the event loop.
+// uploadProgress describes an upload since its latest start or pause, and belongs to the event loop.
 type uploadProgress struct {
+	startBytes int64
 	stepEndBytes  int64
 	startedAt     time.Time
 	observedBytes int64
@@ -63,13 +64,22 @@ func (upload *Upload) getStoredBytes() int {
 // startBody prepares the upload for its next connection, and measures its rates from now on.
 func (upload *Upload) startBody(now time.Time) *UploadBody {
 	upload.body = &UploadBody{upload: upload, startBytes: upload.getStoredBytes()}
-	startBytes := int64(upload.body.startBytes)
-	upload.receivedBytes.Store(startBytes)
+	upload.receivedBytes.Store(int64(upload.body.startBytes))
+	upload.resetProgress(now)
+	return upload.body
+}
+
+func (upload *Upload) resetProgress(now time.Time) {
+	startBytes := upload.receivedBytes.Load()
 	upload.uploadProgress = uploadProgress{
-		startedAt: now, stepEndBytes: startBytes, observedBytes: startBytes, observedAt: now,
+		startBytes: startBytes, startedAt: now, stepEndBytes: startBytes, observedBytes: startBytes, observedAt: now,
 		sampledBytes: startBytes, sampledAt: now, windowStartBytes: startBytes, windowStart: now,
 	}
-	return upload.body
+}
+
+// isWaitingForGateway reports whether the gateway, and not the sender, keeps the upload from advancing.
+func (upload *Upload) isWaitingForGateway() bool {
+	return upload.isSpooling.Load() || upload.body.isPaused.Load()
 }
 
 // readUpdate sets upload.isRead or upload.refusal, unless source fails.

@@ -17,6 +17,9 @@ type UploadBody struct {
 	// hasReader is set by the first of ReadFrom and stopReader, and hasEnded once no reader can change upload.
 	hasReader, hasEnded            atomic.Bool
 	isReplaced, needsNewConnection atomic.Bool
+	isPaused                       atomic.Bool
+	// isOverdue exempts the body from the uploadLimit. It belongs to the event loop.
+	isOverdue bool
 }
 
 // GetSizeBytes returns the size of the rest of the masked update.
@@ -30,6 +33,11 @@ func (body *UploadBody) NeedsNewConnection() bool {
 
 // NeedsSmallWindow implements session.Upload.
 func (body *UploadBody) NeedsSmallWindow() bool { return body.needsSmallWindow }
+
+// IsPaused implements session.Upload.
+func (body *UploadBody) IsPaused() bool {
+	return body.isPaused.Load() && !body.isReplaced.Load() && !body.upload.isReleased.Load()
+}
 
 // ReadFrom reads GetSizeBytes bytes from reader. A second call fails.
 // It frees the buffer of a dropped submission at once, so a workstation cannot hold one for each of its connections.

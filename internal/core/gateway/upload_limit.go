@@ -56,6 +56,9 @@ type uploadLimit struct {
 	// probeCount is the limit that the rates allow, or 0.
 	probeCount   int
 	wasCongested bool
+	// isPausing is set by a congestion of few uploads. The limit reaches more only on separate links, where stalls show
+	// an outage.
+	isPausing bool
 	// wasSaturated is set once maxOwnUploadCount uploads have run at once.
 	wasSaturated bool
 }
@@ -75,6 +78,16 @@ func (limit *uploadLimit) hasRoom() bool {
 // needsSmallWindow reports whether the next upload gets a limited TCP window.
 func (limit *uploadLimit) needsSmallWindow() bool {
 	return limit.isEnabled && limit.activeCount >= maxLargeWindowCount
+}
+
+// updatePause precedes countUpload. After a congestion, the uploads beyond the limit wait for the earlier ones, because
+// they would otherwise cause losses until they end. One that has stalled adds no load, and may need a new connection.
+func (limit *uploadLimit) updatePause(upload *Upload, now time.Time) {
+	body := upload.body
+	if body.isPaused.Load() {
+		upload.resetProgress(now)
+	}
+	body.isPaused.Store(limit.isPausing && !limit.hasRoom() && !body.isOverdue && !upload.isStalled(now))
 }
 
 // countUpload takes a running upload of workstation that has received sizeBytes in age, and nothing in idleTime.
@@ -122,6 +135,7 @@ func (limit *uploadLimit) update(now time.Time) {
 	limit.uploadTime += time.Duration(limit.activeCount) * now.Sub(limit.countedAt)
 	if limit.activeCount > congestedUploadCount && stalledShareDivisor*limit.stalledCount > limit.activeCount {
 		limit.wasCongested = true
+		limit.isPausing = limit.activeCount-limit.slowCount <= uploadLimitGain*maxOwnUploadCount
 		limit.referenceRate = max(limit.referenceRate, uploadLimitGain*limit.peakRate/congestedUploadCount)
 		limit.probeCount = 0
 	}

@@ -81,17 +81,23 @@ func (gateway *Gateway) startQueuedUploads() {
 		if isRemote {
 			hasRoom = activeCounts[submission.home] < maxRemoteUploadCount
 		}
+		wasWaiting := submission.isWaitingForLimit()
 		if submission.state == submissionQueued && (hasRoom || gateway.submissions.hasCompleteUpload(submission)) &&
 			!gateway.submissions.awaitsEarlierReader(submission) &&
 			gateway.submissions.freeUploadSlot(submission.workstation) {
 			gateway.startUpload(submission)
-			if !isRemote {
-				overdueCount--
-			}
 		}
 		if !isRemote && submission.state == submissionUploading {
 			upload := submission.upload
-			own.countUpload(submission.workstation, upload.receivedBytes.Load()-int64(upload.body.startBytes),
+			if wasWaiting && overdueCount > 0 {
+				upload.body.isOverdue = true
+				overdueCount--
+			}
+			own.updatePause(upload, now)
+			if upload.body.isPaused.Load() {
+				continue
+			}
+			own.countUpload(submission.workstation, upload.receivedBytes.Load()-upload.startBytes,
 				now.Sub(upload.startedAt), upload.getIdleTime(now))
 			if !upload.body.needsNewConnection.Load() && own.isBackingOff(upload, now, lastSealTime) {
 				gateway.submissions.restartUpload(submission)
@@ -105,14 +111,19 @@ func (gateway *Gateway) startQueuedUploads() {
 	}
 }
 
-// countOverdueUploads returns how many queued own uploads must start whatever the limit, so that the local network
+func (submission *Submission) isWaitingForLimit() bool {
+	return submission.state == submissionQueued ||
+		submission.state == submissionUploading && submission.upload.body.isPaused.Load()
+}
+
+// countOverdueUploads returns how many waiting own uploads must start whatever the limit, so that the local network
 // carries all a grace period before lastSealTime. Faulty workstations that imitate a full link thus cost only time.
 func (gateway *Gateway) countOverdueUploads(lastSealTime time.Time) (overdueCount int) {
 	remainingTime := lastSealTime.Sub(gateway.Host.Now()) - gateway.getGracePeriod()
 	hospital := &gateway.Round.Membership.Hospitals[gateway.Hospital]
 	queuedCount := 0
 	for _, submission := range gateway.submissions.admitted {
-		if submission.state == submissionQueued && !gateway.isRemote(submission.hospital) {
+		if submission.isWaitingForLimit() && !gateway.isRemote(submission.hospital) {
 			queuedCount++
 			if gateway.bounds.GetLocalUploadTime(hospital, queuedCount) > remainingTime {
 				overdueCount++

@@ -15,6 +15,8 @@ type Upload interface {
 	NeedsNewConnection() bool
 	// NeedsSmallWindow reports that many uploads may share a link, whose queue their TCP windows would overflow.
 	NeedsSmallWindow() bool
+	// IsPaused may be called during ReadFrom. While it returns true, the caller reads nothing from the connection.
+	IsPaused() bool
 }
 
 // GetUpload returns the receiver of the body after an accepted BeginUpload or BeginModelUpload, and otherwise nil.
@@ -43,6 +45,9 @@ func (*ModelUpload) NeedsNewConnection() bool { return false }
 
 // NeedsSmallWindow implements Upload.
 func (*ModelUpload) NeedsSmallWindow() bool { return false }
+
+// IsPaused implements Upload.
+func (*ModelUpload) IsPaused() bool { return false }
 
 // ReadFrom reads the whole file.
 func (upload *ModelUpload) ReadFrom(source io.Reader) (int64, error) {

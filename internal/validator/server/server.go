@@ -178,7 +178,7 @@ func (client *client) serveRequest(ctx context.Context) error {
 		return err
 	}
 	if upload != nil {
-		if err := client.readUpload(upload, frame.BodyLength); err != nil {
+		if err := client.readUpload(exchange.ctx, upload, frame.BodyLength); err != nil {
 			return err
 		}
 	}
@@ -226,13 +226,13 @@ func (client *client) parseRequest(frame transport.Frame, upload Upload) (*proto
 	return request, nil
 }
 
-func (client *client) readUpload(upload Upload, sizeBytes int) error {
+func (client *client) readUpload(ctx context.Context, upload Upload, sizeBytes int) error {
 	timeouts := client.server.Timeouts
 	client.closeTimer.Reset(timeouts.computeTransferTimeout(sizeBytes))
 	defer client.closeTimer.Stop()
 	client.connection.SetReadTimeout(timeouts.UploadStall)
 	defer client.connection.SetReadTimeout(0)
-	count, err := upload.ReadFrom(countingReader{client.connection.Reader, &client.server.uploadReadCount})
+	count, err := upload.ReadFrom(uploadReader{ctx, upload, client.connection.Reader, &client.server.uploadReadCount})
 	if err == nil && count != int64(sizeBytes) {
 		err = io.ErrUnexpectedEOF
 	}
@@ -242,12 +242,24 @@ func (client *client) readUpload(upload Upload, sizeBytes int) error {
 	return nil
 }
 
-type countingReader struct {
+// pausePollInterval is short beside the time of an upload that has to share its link.
+const pausePollInterval = 50 * time.Millisecond
+
+// uploadReader counts the reads of upload, and delays them while that is paused. TCP then stops the sender.
+type uploadReader struct {
+	ctx       context.Context
+	upload    Upload
 	source    io.Reader
 	readCount *atomic.Uint64
 }
 
-func (reader countingReader) Read(buffer []byte) (int, error) {
+func (reader uploadReader) Read(buffer []byte) (int, error) {
+	for reader.upload.IsPaused() {
+		if err := reader.ctx.Err(); err != nil {
+			return 0, err
+		}
+		time.Sleep(pausePollInterval)
+	}
 	defer reader.readCount.Add(1)
 	return reader.source.Read(buffer)
 }

@@ -43,8 +43,10 @@ type testSession struct {
 
 type testUpload struct {
 	bytes.Buffer
-	isBackingOff atomic.Bool
+	isBackingOff, isPaused atomic.Bool
 }
+
+func (upload *testUpload) IsPaused() bool { return upload.isPaused.Load() }
 
 func (*testUpload) NeedsSmallWindow() bool { return false }
 
@@ -217,6 +219,38 @@ func TestUploadReportsProgressAndEndsWhenItNeedsANewConnection(t *testing.T) {
 			}))
 		if err == nil || reportCount.Load() != 1 {
 			t.Errorf("the error is %v after %d reports of progress, expected an error after 1", err, reportCount.Load())
+		}
+	})
+}
+
+func TestPausedUploadIsNotReadAndOutlastsTheStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pauseTime = 5 * time.Second
+		fixture := startFixture(t, func(timeouts *Timeouts) { timeouts.UploadStall = time.Second })
+		fixture.call(t, protocol.BeginUpload)
+		fixture.upload.isPaused.Store(true)
+		time.AfterFunc(pauseTime, func() { fixture.upload.isPaused.Store(false) })
+		startedAt := time.Now()
+		_, err := fixture.client.CallWithBody(t.Context(), &protocol.Request{Operation: protocol.FinishUpload},
+			uploadSizeBytes, bytes.NewReader(make([]byte, uploadSizeBytes)))
+		if elapsed := time.Since(startedAt); err != nil || elapsed < pauseTime {
+			t.Errorf("the upload ends after %v with error %v, expected no error after %v", elapsed, err, pauseTime)
+		}
+	})
+}
+
+func TestPausedUploadEndsWithItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := startFixture(t, nil)
+		fixture.call(t, protocol.BeginUpload)
+		fixture.upload.isPaused.Store(true)
+		time.AfterFunc(time.Second, func() { fixture.upload.isBackingOff.Store(true) })
+		_, _ = fixture.client.CallWithBody(t.Context(), &protocol.Request{Operation: protocol.FinishUpload},
+			uploadSizeBytes, bytes.NewReader(make([]byte, uploadSizeBytes)))
+		select {
+		case <-fixture.closed:
+		case <-time.After(2 * time.Second):
+			t.Error("the session is open 2 s after the end of its connection")
 		}
 	})
 }
