@@ -53,7 +53,7 @@ func newProposeCommand() *cobra.Command {
 			governance.SetSampleQuota, parseChange),
 		newChangeCommand("link-rate NAME MBIT_S", "Change the approved rate of a hospital's link",
 			governance.SetLinkRate, parseChange),
-		newChangeCommand("local-rate NAME MBIT_S", "Approve the total rate from a hospital's workstations to its gateway",
+		newChangeCommand("local-rate NAME MBIT_S", "Approve the total rate of a hospital's local network",
 			governance.SetLocalRate, parseChange),
 		newChangeCommand("settings NAME=VALUE...", "Change settings", governance.SetSettings, parseSettings),
 		newChangeCommand("configuration KEY=VALUE...", "Change what every trainer receives; KEY= removes a key",

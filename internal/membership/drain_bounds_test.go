@@ -26,9 +26,9 @@ func TestApprovedLocalRateChangesOnlyTheBoundOfItsHospital(t *testing.T) {
 	hospitals[3].Quota = 9
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	bounds := membership.NewDrainBounds(hospitals, &settings, 5e6)
-	for index, expected := range []time.Duration{138, 730, 26, 99} {
-		if actual := bounds.GetUploadBound(&hospitals[index]).Round(time.Second); actual != expected*time.Second {
-			t.Errorf("the bound of hospital %d is %v, expected %d s", index, actual, expected)
+	for index, expected := range []float64{138, 730, 26, 99} {
+		if actual := bounds.GetUploadBound(&hospitals[index]).Round(time.Second); actual.Seconds() != expected {
+			t.Errorf("the bound of hospital %d is %v, expected %g s", index, actual, expected)
 		}
 	}
 	if actual := bounds.GetRemoteUploadTime(&hospitals[3], 9); actual != 80*time.Second {

@@ -192,7 +192,8 @@ func TestNoRequestSequenceEndsAGatewayOrChangesTheSum(t *testing.T) {
 					}
 					runRandomRound(&randomClient{
 						t: t, random: rand.New(rand.NewPCG(seed, 0)), cluster: cluster, target: target,
-						workstation: cluster.Workstations[hospitals.client*hospitalSize], usesUploadIDs: seed >= seedCount,
+						workstation:   cluster.Workstations[hospitals.client*hospitalSize],
+						usesUploadIDs: seed >= seedCount,
 					})
 				})
 			}

@@ -34,7 +34,7 @@ type Submission struct {
 	supersededSignatures []identity.Signature
 	// upload is set from submissionUploading until submissionDropped.
 	upload *Upload
-	// uploadID is that of protocol.Request. earlierBatch, unless it is nil, includes the upload that this one continues.
+	// uploadID is that of protocol.Request. earlierBatch, if not nil, includes the upload that this one continues.
 	uploadID     uint64
 	earlierBatch *bundle
 	// askedAt is when the submission got the commitment that it has not answered, or zero.

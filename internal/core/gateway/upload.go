@@ -39,7 +39,7 @@ type Upload struct {
 
 // uploadProgress describes an upload since its latest start or pause, and belongs to the event loop.
 type uploadProgress struct {
-	startBytes int64
+	startBytes    int64
 	stepEndBytes  int64
 	startedAt     time.Time
 	observedBytes int64

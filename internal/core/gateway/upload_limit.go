@@ -156,8 +156,8 @@ func (limit *uploadLimit) update(now time.Time) {
 	limit.uploadTime = 0
 }
 
-// subtractTrickles returns meanCount without the uploads that are far below the mean rate. They do not use the link, and
-// would lower the reference, and so raise the limit of the others.
+// subtractTrickles returns meanCount without the uploads that are far below the mean rate. They do not use the link,
+// and would lower the reference, and so raise the limit of the others.
 func subtractTrickles(meanCount, totalRate float64, averageRates []float64) float64 {
 	remainingCount := meanCount
 	for _, rate := range averageRates {
