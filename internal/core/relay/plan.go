@@ -18,6 +18,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/transfer/pacing"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 
 	// usualPieceCount pieces make a relay that withholds one cost 0.4% of a batch.
 	usualPieceCount = 256
+	// With fewer than minLongPieceCount pieces, one lost piece costs more than the measurement of the uplink gains.
+	minLongPieceCount = 32
 	// A fragment of minFragmentLength elements has 1% of headers. One of maxFragmentLength is hashed on the event loop.
 	minFragmentLength = 8 << 10
 	maxFragmentLength = 256 << 10
@@ -53,6 +56,11 @@ func newPlan(context *round.Context) *plan {
 	layout := context.Layout
 	planned := &plan{rowCount: layout.RowCount, shardLength: layout.GetShardLength(), bounds: context.GetDrainBounds()}
 	length := min(max(divideUp(planned.shardLength, usualPieceCount), minFragmentLength), maxFragmentLength)
+	// Only a long piece measures the uplink, which otherwise stays at 90% of its approved rate.
+	longLength := pacing.MinMeasuredBytes/(field.ElementSize*layout.RowCount) + 1
+	if planned.shardLength >= minLongPieceCount*longLength {
+		length = max(length, longLength)
+	}
 	// With more than k pieces, each is within the size limit of a shard.
 	planned.fragmentLength = min(length, divideUp(planned.shardLength, layout.RowCount+1))
 	planned.pieceCount = divideUp(planned.shardLength, planned.fragmentLength)

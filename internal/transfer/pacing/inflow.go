@@ -11,6 +11,9 @@ const (
 	// sender to 40 validators fill 80 Mbit/s behind a queue of 1 s.
 	windowTime     = 250 * time.Millisecond
 	minWindowBytes = 256 << 10
+	// MinMeasuredBytes is the size from which a message measures the uplink. A sender's socket takes a shorter one
+	// whole.
+	MinMeasuredBytes = minWindowBytes + 1
 )
 
 // Grant is the state of a receiver. Each one supersedes the earlier ones.
@@ -146,8 +149,7 @@ func (inflow *Inflow) HandleChunk(chunk Chunk, position int) {
 
 	now := link.clock.Now()
 	arrival := Arrival{Sequence: inflow.sequence, Stamp: chunk.Stamp, ArrivedAt: now.UnixNano()}
-	// A sender's socket takes a short message whole, so it does not measure the uplink.
-	isLong := inflow.sizeBytes > minWindowBytes
+	isLong := inflow.sizeBytes >= MinMeasuredBytes
 	if isLong {
 		inflow.reported = arrival
 	}
