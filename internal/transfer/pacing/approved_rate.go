@@ -17,14 +17,16 @@ const (
 	minRetryDelay, maxRetryDelay = 500 * time.Millisecond, time.Minute
 	// A link that later carries recoveredFactor of its throughput at a failure was not the cause of that failure.
 	recoveredFactor = 1.15
+	// defaultRate is what the bounds of the deadlines assume of a hospital without a stated rate.
+	defaultRate host.Rate = host.UsableShare * 100e6 / 8
 )
 
 // approvedRate keeps a direction at the rate that the ledger has approved for as long as the link carries it. The
 // estimator alone takes a stalled process or the queue of a peer's link for a slow link, and needs a quorum of busy
 // connections to correct that.
 type approvedRate struct {
-	// limit is 0 if the ledger states no rate.
-	limit host.Rate
+	// stated is 0 if the ledger states no rate. limit is stated, or else the result of assumeLimit.
+	stated, limit host.Rate
 	// level is the least rate of the direction: limit, or 0 from a failure until retryAt, or on the way between them.
 	level host.Rate
 	// heldTime is the data that the link has held back of level since its queue was last short.
@@ -32,6 +34,19 @@ type approvedRate struct {
 	failedThroughput host.Rate
 	retryAt          time.Time
 	retryDelay       time.Duration
+}
+
+// assumeLimit lets a link without a stated rate return to what it has carried without a queue, up to defaultRate, if
+// no further sample comes until expiresAt. The estimate would otherwise stay where a stall has left it.
+func (approved *approvedRate) assumeLimit(added sample, expiresAt time.Time) {
+	if approved.stated > 0 {
+		return
+	}
+	if !added.isQueued() {
+		approved.limit = max(approved.limit, min(host.UsableShare*added.throughput, defaultRate))
+	}
+	approved.level = 0
+	approved.retryAt = expiresAt
 }
 
 // addSample takes a sample, and the capacity that includes it.

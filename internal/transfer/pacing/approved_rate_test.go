@@ -88,3 +88,28 @@ func TestLinkBelowItsApprovedRateRarelyHasALongQueue(t *testing.T) {
 		}
 	})
 }
+
+// A stall at the end of a batch leaves the estimate at its lowest, and the next transfers give no sample.
+func TestRateWithoutApprovalReturnsToWhatTheLinkHasCarried(t *testing.T) {
+	const rampTime = 3 * time.Second // The rate grows by a factor of e in this time, from a twentieth of the link.
+	runInBothDirections(t, func(t *testing.T, selected direction) {
+		for _, mbitPerSecond := range []int{15, 100} {
+			network := newNetwork(7, mbitPerSecond*mbit, pacing.Limits{})
+			network.fillLink(selected, network.peers, wire.PriorityQuorum)
+			network.RunFor(30 * time.Second)
+			network.getQueue(selected).BytesPerSecond = mbitPerSecond * mbit / 20
+			network.RunFor(2 * time.Second)
+			network.pausedUntil = 100 * time.Hour
+			network.RunFor(time.Hour)
+			network.pausedUntil = 0
+			network.getQueue(selected).BytesPerSecond = mbitPerSecond * mbit
+			network.fillLink(selected, network.peers[:2], wire.PriorityQuorum)
+			network.RunFor(4 * rampTime)
+			share, maxDelay := network.measureShare(selected, network.peers[:2], 10*time.Second)
+			if share < 0.8 || maxDelay > shortQueue {
+				t.Errorf("at %d Mbit/s data has %.2f of the link with a queue of %v, "+
+					"expected at least 0.8 and at most %v", mbitPerSecond, share, maxDelay, shortQueue)
+			}
+		}
+	})
+}

@@ -61,10 +61,10 @@ func (estimator *estimator) setCapacity(capacity host.Rate) {
 // setApprovedRate also lowers the initial rate, which could leave the estimate far too low for a round
 // (journal/trial-of-deadlines.md).
 func (estimator *estimator) setApprovedRate(rate host.Rate) {
-	if rate == estimator.approved.limit {
+	if rate == estimator.approved.stated {
 		return
 	}
-	estimator.approved = approvedRate{limit: rate}
+	estimator.approved = approvedRate{stated: rate, limit: rate}
 	if !estimator.isMeasured && rate > 0 {
 		estimator.approved.level = rate
 		estimator.capacity = rate
@@ -101,6 +101,7 @@ func (estimator *estimator) addSample(now time.Time, added sample, reactionTime 
 	}
 	estimator.rate = max(rate, estimator.floor.getRate())
 	estimator.expiresAt = now.Add(2*reactionTime + added.queue)
+	estimator.approved.assumeLimit(added, estimator.expiresAt)
 }
 
 func (estimator *estimator) updateCapacity(added sample) {
