@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/model/rice"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -122,24 +123,58 @@ func TestValidatorOnASlowLinkRequestsAllStripesAtOnce(t *testing.T) {
 	})
 }
 
-// The slow validator lacks a shard too. Without the votes of two others, the result needs its vote.
+// The slow validator lacks a shard too, which it repairs only if a dropout leaves its link idle before the close.
+// Without the votes of two others, the result needs its vote.
 func TestValidatorOnASlowLinkExchangesOnlyStripes(t *testing.T) {
+	const slow = 2
+	for _, dropoutCount := range []int{0, 1} {
+		cluster := startRoundWithSlowLink(t)
+		isRepaired := false
+		cluster.Intercept = func(envelope *nodetest.Envelope) {
+			kind := envelope.Message.Kind
+			isWithheld := kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == slow
+			isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
+			envelope.IsDropped = isWithheld || envelope.From < slow && isVote
+			isOnSlowLink := envelope.From == slow || envelope.To == slow
+			isOpen := cluster.Validators[slow].Node.GetStatus().Phase == protocol.PhaseSubmit
+			switch {
+			case !isOnSlowLink:
+			case kind == wire.KindShardRequest && isOpen:
+				isRepaired = true
+			case kind == wire.KindShardSum || kind == wire.KindShardRequest:
+				t.Errorf("validator %d sends validator %d a message of kind %d", envelope.From, envelope.To, kind)
+			}
+		}
+		cluster.CheckIn(cluster.Workstations...)
+		cluster.Mask(cluster.Workstations...)
+		credited := cluster.Workstations[:7-dropoutCount]
+		cluster.Upload(credited...)
+		cluster.RequirePublished(credited...)
+		if expected := dropoutCount > 0; isRepaired != expected {
+			t.Errorf("dropoutCount=%d: isRepaired=%t, expected %t", dropoutCount, isRepaired, expected)
+		}
+	}
+}
+
+// Two unmaskers withhold their sums, so k+f include that of the slow validator, which lacks a shard of one of them.
+func TestSlowValidatorRepairsOnceTheUnmaskersSumsAreMissing(t *testing.T) {
 	const slow = 2
 	cluster := startRoundWithSlowLink(t)
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		kind := envelope.Message.Kind
-		isWithheld := kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == slow
-		isVote := len(envelope.ListPayloads(protocol.PayloadResult)) > 0
-		envelope.IsDropped = isWithheld || envelope.From < slow && isVote
-		isOnSlowLink := envelope.From == slow || envelope.To == slow
-		if isOnSlowLink && (kind == wire.KindShardSum || kind == wire.KindShardRequest) {
-			t.Errorf("validator %d sends validator %d a message of kind %d", envelope.From, envelope.To, kind)
-		}
+		envelope.IsDropped = kind == wire.KindShardDelivery && envelope.From == 0 && envelope.To == slow ||
+			kind == wire.KindShardSumDigest && envelope.From < slow
 	}
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)
-	cluster.Upload(cluster.Workstations[:6]...)
-	cluster.RequirePublished(cluster.Workstations[:6]...)
+	cluster.Upload(cluster.Workstations...)
+	getStatus := cluster.Validators[slow].Node.GetStatus
+	cluster.WaitUntil("the close", func() bool { return getStatus().Phase == protocol.PhaseRecovery })
+	cluster.RunFor(transfer.StallTimeout * 3 / 2)
+	if countMessages(cluster, wire.KindShardRequest, slow, slow+1) == 0 {
+		t.Error("the slow validator has requested no shard 1.5 s after the close, expected a repair")
+	}
+	cluster.RequirePublished(cluster.Workstations...)
 }
 
 func TestSumRequestWithAnInvalidRangeIsIgnored(t *testing.T) {

@@ -31,8 +31,10 @@ type shardSummer struct {
 type headShard struct {
 	batch *round.Batch
 	// delivery is nil while the gateway is busy with a later batch.
-	delivery   *transfer.Watch
-	isDeclined bool
+	delivery *transfer.Watch
+	// earlyDelivery is the same, but outlasts the batches of other gateways, and tolerates a slower one.
+	earlyDelivery *transfer.Watch
+	isDeclined    bool
 	// isRepairing is never cleared, so that a gateway cannot restart a repair with an invalid delivery.
 	isRepairing bool
 	// shard is set once it is repaired, or stored by a custodian that keeps all in memory.
@@ -168,39 +170,68 @@ func (aggregator *Aggregator) updateDelivery(head *headShard) (isOverdue bool) {
 		aggregator.Peers.IsAnyBusy([]identity.PublicKey{gateway}, state.Domain.Round, state.Phase)
 	if isBusy {
 		head.delivery = nil
+		head.earlyDelivery = nil
 		return false
 	}
 	if head.delivery == nil {
-		// A connection carries one message at a time, so the shard may wait for a stripe of the previous round.
-		inbox := aggregator.getInbox(wire.KindShardDelivery)
-		inbox.PrecedingKind = wire.KindStripe
-		if _, isRelayed := aggregator.CountRelayedBytes(head.batch); isRelayed {
-			// The gateway replaces a missing fragment only after its next probe.
-			inbox.GetTimeout = func() time.Duration { return aggregator.TimeoutFactor.Scale(2 * transfer.StallTimeout) }
-			inbox.CountRelayedBytes = func() int {
-				sizeBytes, _ := aggregator.CountRelayedBytes(head.batch)
-				return sizeBytes
-			}
-		}
-		head.delivery = inbox.NewWatch(gateway, aggregator.stripes[0].getMaxSize()+aggregator.getShardSize())
+		head.delivery = aggregator.newDeliveryWatch(head, 0)
 	}
 	head.delivery.Update(state.Layout.RowCount)
-	return isDue && head.delivery.IsOverdue() && !aggregator.Custodian.IsHeld(head.batch.Digest) &&
-		!aggregator.isRepairPostponed()
+	isWithheld := aggregator.closure == nil && aggregator.updateEarlyDelivery(head)
+	isOverdue = isWithheld || isDue && head.delivery.IsOverdue() && !aggregator.expectsEnoughSums()
+	return isOverdue && !aggregator.Custodian.IsHeld(head.batch.Digest) && !aggregator.isRepairPostponed()
 }
 
-// isRepairPostponed reports that k+f other sums exist, or that a validator on a slow link can expect them from the
-// unmaskers, so that the round probably ends without this validator's. Its shard may be waiting behind the gateway's
-// sums. But faulty validators may have announced theirs to this one alone, so the wait after the close lasts only as
-// long as a trickling gateway could make it.
+// updateEarlyDelivery reports whether the downlink has been idle for the time of a repair, while the gateway has not
+// sent at the rate that its own link allows. The repair is then cheaper now than after the close.
+func (aggregator *Aggregator) updateEarlyDelivery(head *headShard) (isOverdue bool) {
+	state := aggregator.State
+	if head.earlyDelivery == nil {
+		repairTime := transfer.ComputeLinkTime(aggregator.Host, state.Layout.RowCount*aggregator.getShardSize())
+		head.earlyDelivery = aggregator.newDeliveryWatch(head, transfer.StallTimeout+repairTime)
+	}
+	hospital := &state.Membership.Hospitals[head.batch.GetCommitment().Gateway.GetHospital()]
+	rates := aggregator.Host.GetLinkRates()
+	rateRatio := max(float64(min(rates.Send, rates.Receive))/float64(hospital.GetLinkBytesPerSecond()), 1)
+	head.earlyDelivery.Update(int(rateRatio * float64(state.Layout.ShardCount)))
+	return head.earlyDelivery.IsOverdue()
+}
+
+// newDeliveryWatch waits for the shard of head. extraTime is added to its timeout.
+func (aggregator *Aggregator) newDeliveryWatch(head *headShard, extraTime time.Duration) *transfer.Watch {
+	// A connection carries one message at a time, so the shard may wait for a stripe of the previous round.
+	inbox := aggregator.getInbox(wire.KindShardDelivery)
+	inbox.PrecedingKind = wire.KindStripe
+	timeout := transfer.StallTimeout + extraTime
+	if _, isRelayed := aggregator.CountRelayedBytes(head.batch); isRelayed {
+		timeout += transfer.StallTimeout // The gateway replaces a missing fragment only once it is overdue.
+		inbox.CountRelayedBytes = func() int {
+			sizeBytes, _ := aggregator.CountRelayedBytes(head.batch)
+			return sizeBytes
+		}
+	}
+	inbox.GetTimeout = func() time.Duration { return aggregator.TimeoutFactor.Scale(timeout) }
+	return inbox.NewWatch(aggregator.getGatewayKey(head), aggregator.stripes[0].getMaxSize()+aggregator.getShardSize())
+}
+
+// expectsEnoughSums reports that a validator on a slow link can expect k+f sums from the unmaskers. Those that have
+// all shards announce theirs at the close, so a longer wait would only serve the faulty ones.
+func (aggregator *Aggregator) expectsEnoughSums() bool {
+	quotas := aggregator.quotas
+	if quotas.isUnmasker(int(aggregator.Self)) || len(quotas.unmaskers) < 2*aggregator.State.Layout.RowCount-1 {
+		return false
+	}
+	return aggregator.closure == nil || !aggregator.hasElapsed(aggregator.closedAt, transfer.StallTimeout)
+}
+
+// isRepairPostponed reports that k+f other sums exist, so that the round probably ends without this validator's. Its
+// shard may be waiting behind the gateway's sums. But faulty validators may have announced theirs to this one alone,
+// so the wait after the close lasts only as long as a trickling gateway could make it.
 func (aggregator *Aggregator) isRepairPostponed() bool {
-	state, quotas := aggregator.State, aggregator.quotas
 	isDecoded := aggregator.closure != nil && !aggregator.isDecoding(blockQuota) && aggregator.HasEnoughAnnouncedSums()
-	isDispensable := isDecoded ||
-		!quotas.isUnmasker(int(aggregator.Self)) && len(quotas.unmaskers) >= 2*state.Layout.RowCount-1
-	trickleTime := transfer.ComputeLinkTime(aggregator.Host, 2*state.Layout.RowCount*aggregator.getShardSize())
-	timeout := aggregator.TimeoutFactor.Scale(2*transfer.StallTimeout + trickleTime)
-	return isDispensable && (aggregator.closure == nil || aggregator.Host.Now().Sub(aggregator.closedAt) < timeout)
+	sizeBytes := 2 * aggregator.State.Layout.RowCount * aggregator.getShardSize()
+	timeout := 2*transfer.StallTimeout + transfer.ComputeLinkTime(aggregator.Host, sizeBytes)
+	return isDecoded && aggregator.Host.Now().Sub(aggregator.closedAt) < aggregator.TimeoutFactor.Scale(timeout)
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.
