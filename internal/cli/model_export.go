@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -83,7 +84,8 @@ func newModelExportCommand() *cobra.Command {
 		Use:   "export FILE",
 		Short: "Save the current global model, or another retained one, as a safetensors file",
 		Long: "Save the current global model, or another retained one, as a safetensors file. The file is verified\n" +
-			"against --digest, or else against the digest that a quorum of validators has signed.",
+			"against --digest, or else against the digest that a quorum of validators has signed. For a replaced\n" +
+			"model that no round has used, f+1 validators must list the same digest.",
 		Args: cobra.ExactArgs(1),
 	}
 	var selectedDigest wire.Digest
@@ -105,6 +107,9 @@ func newModelExportCommand() *cobra.Command {
 			digest, err = source.findRoundModelDigest(ctx, *round)
 			if errors.Is(err, errNoRoundModel) {
 				digest, err = source.findInstalledDigest(ctx, *round)
+			}
+			if errors.Is(err, errNoRoundModel) && source.connectValidators != nil {
+				digest, err = source.findAgreedDigest(ctx, *round)
 			}
 		}
 		if err != nil {
@@ -179,12 +184,7 @@ func (source *modelSource) findInstalledDigest(ctx context.Context, round uint64
 	if err != nil {
 		return digest, err
 	}
-	var listed protocol.ListedModel
-	for index := range models {
-		if isModelOfRound(models, index, round) {
-			listed = models[index]
-		}
-	}
+	listed := findModelOfRound(models, round)
 	laterRound := listed.EndRound
 	if laterRound == 0 {
 		task, err := source.GetTask(ctx, source.studyName, source.opening)
@@ -210,6 +210,54 @@ func (source *modelSource) findInstalledDigest(ctx context.Context, round uint64
 		return digest, fmt.Errorf("round %d: %w", round, errNoRoundModel)
 	}
 	return digest, nil
+}
+
+// findModelOfRound returns the zero value if models has none.
+func findModelOfRound(models []protocol.ListedModel, round uint64) (listed protocol.ListedModel) {
+	for index := range models {
+		if isModelOfRound(models, index, round) {
+			listed = models[index]
+		}
+	}
+	return listed
+}
+
+// findAgreedDigest returns the model of round that f+1 validators list, and so an honest one.
+func (source *modelSource) findAgreedDigest(ctx context.Context, round uint64) (wire.Digest, error) {
+	peers, err := source.connectValidators(source.GetTrust().GetValidators())
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	digests := make(chan wire.Digest, len(peers))
+	for _, peer := range peers {
+		peer.studyName = source.studyName
+		go func() {
+			defer peer.Close()
+			digests <- peer.fetchListedDigest(ctx, round)
+		}()
+	}
+	counts := map[wire.Digest]int{}
+	threshold := identity.GetThreshold(len(peers))
+	for range peers {
+		digest := <-digests
+		counts[digest]++
+		if digest != (wire.Digest{}) && counts[digest] >= threshold {
+			return digest, nil
+		}
+	}
+	return wire.Digest{}, fmt.Errorf("round %d: fewer than %d validators list the same model, and %w",
+		round, threshold, errNoRoundModel)
+}
+
+// fetchListedDigest returns zero unless the validator answers, has ended round, and lists a model for it.
+func (source *modelSource) fetchListedDigest(ctx context.Context, round uint64) wire.Digest {
+	if source.fetchOpening(ctx) != nil || source.checkRoundHasEnded(round) != nil {
+		return wire.Digest{}
+	}
+	models, _ := source.ListModels(ctx) // It returns no model with an error.
+	return findModelOfRound(models, round).Digest
 }
 
 // findListedDigest is findRoundModelDigest that takes the word of models where the log certifies nothing.

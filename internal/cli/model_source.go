@@ -45,6 +45,8 @@ type modelSource struct {
 	taskIndex int64
 	// isLogOnly reports that opening has only the epoch, the round and, in a round of study 0, the model.
 	isLogOnly bool
+	// connectValidators returns a source for each of its argument. It is nil if only this validator may be asked.
+	connectValidators func([]auditlog.EpochValidator) ([]*modelSource, error)
 }
 
 // configureModelCommand makes command print the report of read, which it tries on one validator after another.
@@ -70,6 +72,9 @@ func configureModelCommand(
 		for index, source := range sources {
 			defer source.Close()
 			source.studyName = *options.study
+			if options.validator == "" {
+				source.connectValidators = options.connectValidators
+			}
 			requests.Go(func() { failures[index] = source.fetchOpening(command.Context()) })
 		}
 		requests.Wait()
@@ -177,15 +182,27 @@ func (options modelSourceFlags) listSources() (sources []*modelSource, err error
 		source, err := newOwnModelSource(client)
 		return []*modelSource{source}, err
 	}
-	key, keyErr := keyfile.LoadIdentity(cmp.Or(options.keyDirectory, config.GetKeyDirectory(*options.directory)))
-	selected, selectionErr := auditlog.ParseValidator(options.validator)
-	genesis, verifier, genesisErr := options.loadTrust()
-	if err := errors.Join(keyErr, selectionErr, genesisErr); err != nil {
+	selected, err := auditlog.ParseValidator(options.validator)
+	if err != nil {
 		return nil, err
 	}
-	validators := submission.NewTrustFromVerifier(verifier, genesis.Membership.Hospitals).GetValidators()
 	if selected != nil {
-		validators = []auditlog.EpochValidator{*selected}
+		return options.connectValidators([]auditlog.EpochValidator{*selected})
+	}
+	return options.connectValidators(nil)
+}
+
+// connectValidators returns a source for each of validators or, if that is nil, for each known one.
+func (options modelSourceFlags) connectValidators(
+	validators []auditlog.EpochValidator,
+) (sources []*modelSource, err error) {
+	key, keyErr := keyfile.LoadIdentity(cmp.Or(options.keyDirectory, config.GetKeyDirectory(*options.directory)))
+	genesis, verifier, genesisErr := options.loadTrust()
+	if err := errors.Join(keyErr, genesisErr); err != nil {
+		return nil, err
+	}
+	if validators == nil {
+		validators = submission.NewTrustFromVerifier(verifier, genesis.Membership.Hospitals).GetValidators()
 	}
 	for _, validator := range validators {
 		endpoint := apiclient.NewEndpoint(transport.Dialer{Key: key}, validator.Address, validator.Key)

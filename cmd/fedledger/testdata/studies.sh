@@ -75,6 +75,16 @@ fedledger model list --study lung --directory north | sed -n '2p; $p' > models.t
 while read -r round _ digest _; do
   expect_output "$digest" fedledger model export listed.safetensors --study lung --round "$round" --directory north
 done < models.txt
+# No round opens with a model that is restored and replaced during the pause.
+read -r restored_round _ < <(tail -n 1 models.txt)
+read -r initial_round _ initial_model _ < models.txt
+for target in "$initial_round $initial_model" "$first_round $first_model"; do
+  fedledger study rollback lung "${target% *}" --directory north
+  wait_until eval '[ "$(get_model lung)" = "${target#* }" ]'
+done
+for reader in '--directory north' '--key-directory east-ct'; do
+  expect_output "$first_model" fedledger model export listed.safetensors --study lung --round "$restored_round" $reader
+done
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory west-ct
 expect_failure 'has not joined' fedledger model export other.safetensors --study lung --key-directory north-mri
 
