@@ -68,6 +68,26 @@ func TestPastRoundsAndCommitteeChangeInBrowser(t *testing.T) {
 	}
 }
 
+func TestExpiredSessionReloadsThePageInBrowser(t *testing.T) {
+	t.Parallel()
+	ctx := browser.Start(t)
+	ledger := newTestLedger(t, 4)
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
+	browser.WaitForText(ctx, t, "#readiness", "Ready")
+	// Only a reload restores fetch, and so shows the next round.
+	browser.Evaluate[bool](ctx, t, `new Promise((resolve) => {
+		let isArmed = false;
+		window.fetch = async () => {
+			if (isArmed) return new Response("", { status: 401 });
+			isArmed = true;
+			resolve(true);
+			throw new Error("offline");
+		};
+	})`)
+	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
+	browser.WaitForTexts(ctx, t, map[string]string{"#round": "Round 2", "#readiness": "Ready"})
+}
+
 func TestHiddenTabInBrowser(t *testing.T) {
 	t.Parallel()
 	ctx := browser.Start(t)

@@ -3,6 +3,7 @@
 import re
 import secrets
 import sys
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from http_servers import reserve_address, wait_for_status
 
 CONFIGURATION_PATH = Path(__file__).parents[3] / "deploy/oauth2-proxy/dashboard.cfg"
 PUBLIC_HOST = "dashboard.north.example:7443"
+SESSION_SECONDS = 15
 
 
 def write_secrets():
@@ -45,6 +47,7 @@ def test_only_the_group_reads_the_dashboard(tmp_path, monkeypatch):
             PUBLIC_HOST: proxy,
             '":7443"': f'"{proxy}"',
             "127.0.0.1:7480": dashboard,
+            '"15m"': f'"{SESSION_SECONDS}s"',
         }.items():
             assert example in configuration
             configuration = configuration.replace(example, actual)
@@ -77,3 +80,10 @@ def test_only_the_group_reads_the_dashboard(tmp_path, monkeypatch):
 
         operator.get(f"{url}/oauth2/sign_out", allow_redirects=False)
         assert operator.get(f"{url}/api/state").status_code == 401
+
+        former, page = sign_in("former", "fedledger-operators")
+        assert page.status_code == 200
+        cookies = former.cookies.get_dict()
+        time.sleep(SESSION_SECONDS + 1)
+        assert requests.get(f"{url}/api/state", cookies=cookies, timeout=10).status_code == 401
+        assert sign_in("former", "radiology")[1].status_code == 403

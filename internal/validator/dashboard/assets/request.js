@@ -3,6 +3,7 @@ const requestTimeoutMillis = 10_000;
 /** Runs one request at a time, so that a slow response never replaces that of a later request. */
 export class LatestRequest {
   #controller;
+  #hasSucceeded = false;
 
   cancel() {
     this.#controller?.abort();
@@ -20,6 +21,9 @@ export class LatestRequest {
     } catch (error) {
       result = { status: 0, text: error.message };
     }
+    // A sign-on proxy answers 401 once its session has expired, and renews it only for a request of the page.
+    if (result.status === 401 && this.#hasSucceeded) location.reload();
+    this.#hasSucceeded ||= result.status === 200;
     return signal.aborted ? null : result;
   }
 }
