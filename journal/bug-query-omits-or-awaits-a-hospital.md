@@ -22,7 +22,7 @@ A fixed wait of 5 minutes for workstations failed `TestQueries`, where one never
 |---|---|
 | A repaired study stayed in a backoff of up to an hour on a busy ledger | Its waiting hospitals now end the backoff every 5 minutes. A study that stays broken holds the ledger for one `check_in_timeout` as often |
 | One silent hospital delays a query with noise by 7 days | No rule can tell it from one whose board meets next week, and the release cannot be repeated. A quorum can end the query and propose it without that hospital, at no cost in budget |
-| A query waits for its `training_time` behind an idle study 0 | Failed attempt: opening a study in a backoff only if no other has a task. A study that was due again after seconds then waited behind another's training time, and `light.TestShortRoundsDoNotRestartTheDownloadOfALargeModel` failed. The wait is at most the query's own `training_time`, 30 s by default |
+| A query waited for its `training_time` behind an idle study 0 | A query now precedes a study whose last round had no check-in, until that study's backoff is over. With a `training_time` of 5 minutes, its round had opened after 4 minutes, and now opens after one `check_in_timeout` (`round.TestQueryOpensBeforeAnIdleStudyThatIsNotDue`). A first attempt gave that precedence to every study, and also over a due one, and failed `light.TestShortRoundsDoNotRestartTheDownloadOfALargeModel`. A study without a backoff that waits for its `round_period` still opens first if it is due first |
 
 **Tests.** In package `round`: `TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined`, `TestQueryThatCannotRunEndsWithItsReason`, `TestQueryWaitsForTheReturnOfAHospitalThatHasJoined`,
 `TestCorrectionOfTheAgreedTimeDoesNotEndTheWaitForJoins`, `TestOverlappingQueriesCannotEachHoldACommonHospital` and `TestReleaseEndsAnOverlappingExactQuery`.

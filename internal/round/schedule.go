@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -135,9 +136,13 @@ func computePeriodDelay(settings *membership.Settings, unixMillis int64) time.Du
 
 // selectOpenStudy takes the first due study after last, in cyclic order of ID, or else the one that is due first. If no
 // study has a task, study 0 waits for a change.
+//
+// A query's round ends as soon as all its workstations have checked in, so it precedes each study whose last round had
+// no check-in, until that study's backoff is over.
 func (snapshot *Snapshot) selectOpenStudy(last membership.StudyID) {
-	var minRemaining time.Duration
+	minRemaining := time.Duration(math.MaxInt64)
 	taskCount := 0
+	skipsIdleStudies := snapshot.hasWaitingQuery()
 	idCount := membership.StudyID(1 + len(snapshot.StudyStates))
 	for offset := range idCount {
 		id := (last + 1 + offset) % idCount
@@ -149,13 +154,26 @@ func (snapshot *Snapshot) selectOpenStudy(last membership.StudyID) {
 			continue
 		}
 		remaining := study.Schedule.Due.GetRemaining(snapshot.UnixMillis)
-		if taskCount == 0 || remaining < minRemaining {
+		isIdle := remaining > 0 && study.Schedule.IsBackedOff && study.Schedule.IdleRoundCount > 0
+		if remaining < minRemaining && (!isIdle || !skipsIdleStudies) {
 			snapshot.OpenStudy = id
 			minRemaining = remaining
 		}
 		taskCount++
 	}
 	snapshot.IsContended = taskCount > 1
+}
+
+// hasWaitingQuery reports whether a query has a task and no backoff. It is false before protocol 6.
+func (snapshot *Snapshot) hasWaitingQuery() bool {
+	for index, stored := range snapshot.StudyStates {
+		study := stored.Get()
+		if study.Task.Number != 0 && !study.Schedule.IsBackedOff &&
+			snapshot.Membership.Studies[index].Get().GetQuery() != nil {
+			return !snapshot.IsBeforeProtocol6()
+		}
+	}
+	return false
 }
 
 // CheckInStart tells when the check_in_timeout of a round starts to run. Its times count from the opening.

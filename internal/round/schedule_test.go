@@ -70,6 +70,22 @@ func TestOtherStudiesRunDuringATrainingTime(t *testing.T) {
 		"[2 2 2 2 2 2 1 2 2 2 2 2 2 1]")
 }
 
+func TestQueryOpensBeforeAnIdleStudyThatIsNotDue(t *testing.T) {
+	ledger := newStudyLedger(t, 4, 0, 1)
+	ledger.applyChange(governance.Change{Kind: governance.ResumeTraining})
+	change := newQueryChange("ages", []int{0, 1, 2, 3}, false)
+	change.Settings["training_time"] = "5m"
+	ledger.startStudy(change)
+	start := ledger.unixMillis
+	checkInTimeout := time.Duration(ledger.Membership.Settings.CheckInTimeout)
+	for ledger.Study.GetID() == 0 {
+		ledger.runRounds(time.Millisecond, 0)
+	}
+	if wait := time.Duration(ledger.unixMillis-start) * time.Millisecond; wait > checkInTimeout {
+		t.Errorf("the query's round opens after %v, expected at most check_in_timeout=%v", wait, checkInTimeout)
+	}
+}
+
 func TestStudyThatIsDueFirstOpensEarly(t *testing.T) {
 	ledger := newLungLedger(t, newTimedSettings("50m"))
 	ledger.startStudy(newStudyChange("twin", lungHospitals, newTimedSettings("20m")))
