@@ -10,11 +10,12 @@ Votes and timeouts signed the ledger and the epoch's number, but not its validat
 
 ## Fix
 
-They now sign the digest of the validators' keys too. The block's identifier is unchanged, so stored blocks of ended epochs are served without their committee.
+They now sign the digest of the validators' keys and of the log's root at the epoch's start too. The block's identifier is unchanged, so stored blocks of ended epochs are served without their committee.
 
-An upgrade continues an epoch with its stored certificates, so that epoch keeps its signatures. `Snapshot.BindsCommitteeKeys` is set by the first change of validators in protocol 6.
+An upgrade continues an epoch with its stored certificates, so that epoch keeps its signatures. `Snapshot.EpochStartRoot` is set by the first change of validators in protocol 6.
 That suffices: the agreed history's epoch starts after the return to backups, so it is bound, and no certificate of another committee verifies in it.
 Epoch 1 has one committee in every history. Only two histories that have both diverged before the upgrade keep the fault, until their next change of validators.
+Their stored certificates lack the digest, so a rule that accepts the agreed history's also accepts the other's (`round.TestHistoriesThatDivergedBeforeTheUpgradeSignDifferentVotes`, expected to fail).
 
 **Cost.** One more hash of about 100 bytes for each vote or certificate.
 
@@ -23,4 +24,5 @@ Epoch 1 has one committee in every history. Only two histories that have both di
 `catchup.TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger` expected the failure for a faulty sender, and now requires progress.
 
 A model's trial changed validators around an upgrade and after a return to backups, on real processes, but had no faulty sender. It noted that two histories which make
-the *same* change have one committee. They are then like two histories of one epoch, whose certificates must verify so that the fork is detected.
+the *same* change have one committee. With only the keys in the digest, `catchup.TestCertificatesOfAHistoryWithTheSameChangeDoNotStallTheLedger` stalled at height 27, so the log's root was added.
+Two histories of one epoch, without any change, still share their signatures. Their certificates must verify, so that the fork is detected.

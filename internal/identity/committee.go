@@ -20,10 +20,11 @@ type Committee struct {
 	KeysDigest wire.Digest `cbor:",omitzero"`
 }
 
-// BindKeys makes votes and timeouts sign Keys. After a quorum's return to backups, two histories can have different
-// validators in epochs of one number, and the certificates of one must not verify in the other.
-func (committee *Committee) BindKeys() {
-	committee.KeysDigest = wire.HashBytes(wire.Encode(committee.Keys))
+// BindKeys makes votes and timeouts sign Keys and startRoot, the log's root at the start of the epoch. After a quorum's
+// return to backups, two histories can have epochs of one number, and the certificates of one must not verify in the
+// other.
+func (committee *Committee) BindKeys(startRoot wire.Digest) {
+	committee.KeysDigest = wire.HashBytes(wire.Encode([]any{committee.Keys, startRoot}))
 }
 
 // GetFaultLimit returns f, the number of Byzantine validators that validatorCount validators tolerate.

@@ -185,9 +185,12 @@ func (state *State) buildNextSnapshot(block *protocol.FinalizedBlock, version in
 	transition := state.applyGovernance(next)
 	state.carryStudies(next, transition)
 	next.selectOpenStudy(state.Study.GetID())
-	next.BindsCommitteeKeys = state.Snapshot.BindsCommitteeKeys || transition.StartsEpoch && !next.IsBeforeProtocol6()
+	next.EpochStartRoot = state.Snapshot.EpochStartRoot
 	if transition.StartsEpoch {
 		state.startEpoch(next, transition.Departed)
+		if !next.IsBeforeProtocol6() {
+			next.EpochStartRoot = state.Frontier.GetRoot()
+		}
 	}
 	next.Frontier = state.Frontier.Clone()
 	return next

@@ -64,9 +64,9 @@ type Snapshot struct {
 	WorkstationRhos map[string]differential.Decimal `cbor:",omitempty"`
 	// PatientRhos holds the part of WorkstationRhos, from protocol 6 on, that is for privacy_unit=patient.
 	PatientRhos map[string]differential.Decimal `cbor:",omitempty"`
-	// BindsCommitteeKeys selects identity.Committee.BindKeys. It is set from the first change of validators in
-	// protocol 6 on, because an earlier epoch continues with its stored certificates.
-	BindsCommitteeKeys bool `cbor:",omitempty"`
+	// EpochStartRoot is the argument of identity.Committee.BindKeys. It is zero until the first change of validators in
+	// protocol 6, because an earlier epoch continues with its stored certificates.
+	EpochStartRoot wire.Digest `cbor:",omitzero"`
 	// FirstProtocol4Round is 0 until that round has ended. It is read through GetFirstProtocol4Round.
 	FirstProtocol4Round uint64 `cbor:",omitempty"`
 }

@@ -174,8 +174,8 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 		equivocators:     map[identity.ValidatorIndex]bool{},
 	}
 	state.MaxArtifactBytes = max(state.MaxArtifactBytes, state.getAggregateBytes())
-	if snapshot.BindsCommitteeKeys {
-		state.Committee.BindKeys()
+	if snapshot.EpochStartRoot != (wire.Digest{}) {
+		state.Committee.BindKeys(snapshot.EpochStartRoot)
 	}
 	if snapshot.IsBeforeProtocol6() {
 		// Its updates had neither tallies nor requested digits.

@@ -50,8 +50,7 @@ func TestAbandonedEpochHaltsEitherSideAfterARemoval(t *testing.T) {
 }
 
 // checkProgressAfterAbandonedCertificates lets the returning validator send nothing but its certificates, and stops it.
-func checkProgressAfterAbandonedCertificates(t *testing.T, omitsCommitteeID bool) error {
-	cluster := newBranchedCluster(t, true)
+func checkProgressAfterAbandonedCertificates(t *testing.T, cluster *nodetest.Cluster, omitsCommitteeID bool) error {
 	messageCount := 0
 	cluster.Intercept = func(envelope *nodetest.Envelope) {
 		if envelope.From != returningIndex {
@@ -92,13 +91,22 @@ func checkProgressAfterAbandonedCertificates(t *testing.T, omitsCommitteeID bool
 
 func TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger(t *testing.T) {
 	t.Run("honest sender", func(t *testing.T) {
-		if err := checkProgressAfterAbandonedCertificates(t, false); err != nil {
+		if err := checkProgressAfterAbandonedCertificates(t, newBranchedCluster(t, true), false); err != nil {
 			t.Error(err)
 		}
 	})
 	t.Run("faulty sender", func(t *testing.T) {
-		if err := checkProgressAfterAbandonedCertificates(t, true); err != nil {
+		if err := checkProgressAfterAbandonedCertificates(t, newBranchedCluster(t, true), true); err != nil {
 			t.Error(err)
 		}
 	})
+}
+
+func TestCertificatesOfAHistoryWithTheSameChangeDoNotStallTheLedger(t *testing.T) {
+	cluster := newRestoredCluster(t, true)
+	cluster.Validators = cluster.Validators[:abandonedIndex]
+	cluster.AddHospital()
+	if err := checkProgressAfterAbandonedCertificates(t, cluster, true); err != nil {
+		t.Error(err)
+	}
 }

@@ -28,6 +28,13 @@ func waitForReadiness(cluster *nodetest.Cluster) {
 // newBranchedCluster returns a cluster in which only the validators of the agreed history run. The founders alone have
 // signed the last blocks of the abandoned history, so their certificates verify in both.
 func newBranchedCluster(t *testing.T, hasForeignCheckpointSigner bool) *nodetest.Cluster {
+	cluster := newRestoredCluster(t, hasForeignCheckpointSigner)
+	cluster.AddHospital()
+	return cluster
+}
+
+// newRestoredCluster is newBranchedCluster before the agreed history's change of validators.
+func newRestoredCluster(t *testing.T, hasForeignCheckpointSigner bool) *nodetest.Cluster {
 	t.Parallel()
 	cluster := nodetest.NewCluster(t, founderCount, 1)
 	cluster.RunRound(cluster.Workstations...)
@@ -56,7 +63,6 @@ func newBranchedCluster(t *testing.T, hasForeignCheckpointSigner bool) *nodetest
 		cluster.Validators[index].Start()
 	}
 	waitForReadiness(cluster)
-	cluster.AddHospital()
 	return cluster
 }
 

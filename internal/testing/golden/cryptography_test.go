@@ -54,7 +54,7 @@ func addDigests(vectors golden.Vectors) {
 	vectors["hash/payload"] = golden.NewSample[protocol.Payload]().ComputeDigest(domain.Ledger)
 	vectors["hash/timeout"] = safety.ComputeTimeoutDigest(committee, 7, 8)
 	boundCommittee := *committee
-	boundCommittee.BindKeys()
+	boundCommittee.BindKeys(wire.Digest{1})
 	vectors["hash/committee-statement"] = safety.ComputeTimeoutDigest(&boundCommittee, 7, 8)
 	hasher := protocol.NewUpdateHasher(domain)
 	requireValue(hasher.Write([]byte{7}))

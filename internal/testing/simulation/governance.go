@@ -122,7 +122,11 @@ func (history *history) checkEpoch(entry *auditlog.Epoch) {
 		world.fail("the epoch entry is %+v, expected epoch %d with keys %v", entry, next.Epoch, next.Keys)
 	}
 	world.count("changes: " + string(change.Kind))
-	next.BindKeys()
+	var frontier auditlog.Frontier
+	for _, line := range history.entries {
+		frontier.Append(line)
+	}
+	next.BindKeys(frontier.GetRoot())
 	history.committees, history.epochStartRound = append(history.committees, next), entry.Round+1
 	world.triggerFaults(func(fault *Fault) bool { return fault.Epoch == next.Epoch })
 }
