@@ -40,7 +40,7 @@ type Boundary struct {
 	ApplyChange func(members *membership.Membership, change *Change) (changed *membership.Membership, reason string)
 	// AllowsSeveralReplacements is the rule of protocols 1 to 3, which keep only the last model of a round.
 	AllowsSeveralReplacements bool
-	// AllowsRevocationAfterCohort is the rule before protocol 6, whose log can hide which cohort a decision has derived.
+	// AllowsRevocationAfterCohort is the rule before protocol 6, whose log can hide a derived cohort's names.
 	AllowsRevocationAfterCohort bool
 	// DefersDepartures keeps open a proposal for a halt or by which a validator's key would leave, with all later ones.
 	DefersDepartures bool

@@ -202,6 +202,7 @@ func TestRemovalOfAValidatorLowersEachCollusionLimitAboveF(t *testing.T) {
 	}
 	ledger.applyChange(governance.Change{Kind: governance.EndStudy, Study: 4})
 	requireEqual(t, "the open study", ledger.Study.GetID(), 0)
+	requireEqual(t, "the task before the new consents", ledger.getStudy(1).Task.Number, 0)
 	ledger.joinStudy(1, hospitals...)
 	ledger.endForChange()
 	ledger.publishRound(1)

@@ -51,6 +51,17 @@ func TestQueryThatCannotRunEndsWithItsReason(t *testing.T) {
 	}
 }
 
+func TestOneDeclineEndsAQueryWhoseCollusionLimitNeedsEachHospital(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	change := newQueryChange("ages", []int{0, 1, 2, 3}, true)
+	change.Plan.CollusionLimit = 2
+	ledger.applyChange(change)
+	ledger.joinStudy(1, 0, 1, 2)
+	ledger.leaveStudy(1, 3)
+	ledger.endForChange()
+	ledger.requireEndReason(1, "only 3 of its 4 hospitals remain, expected at least 4 with collusion_limit=2")
+}
+
 func TestQueryEndsIfItsHospitalsHaveJoinedWithTooFewWorkstations(t *testing.T) {
 	ledger := newStudyLedger(t, 7, 0, 0)
 	ledger.startStudy(newQueryChange("ages", []int{0, 1, 2}, true))
@@ -118,6 +129,17 @@ func TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined(t *testing.T) {
 			requireText(t, name+": the abort reason", ledger.sealRosterWithout(step.absent), step.expected)
 		}
 	}
+}
+
+func TestAnswerOfAQueryWithNoiseHasTheHospitalWhoseAgentStartsLast(t *testing.T) {
+	ledger := newStudyLedger(t, 4, 0, 1)
+	ledger.startStudy(newQueryChange("ages", []int{0, 1, 2, 3}, true))
+	for range 5 {
+		requireText(t, "the abort reason", ledger.sealRosterWithout("h3"), `"h3" has joined`)
+		ledger.advanceTime(10 * time.Second)
+	}
+	ledger.publishRound(1)
+	requireEqual(t, "ContributionCount", ledger.result.ContributionCount, 4)
 }
 
 func TestDepartureEndsTheWaitForAHospital(t *testing.T) {

@@ -361,7 +361,9 @@ columns = {x.categories = ["0", "1", "2"], y.categories = ["0", "1"]}
 
 // No table shows which sex the patients with the diagnosis have, so the count by sex cannot follow from their band.
 func TestCrossedQuestionsDoNotDetermineASmallCount(t *testing.T) {
-	const content = `questions = [{name = "x", kind = "count", by = ["x"]}, {name = "sex", kind = "count", by = ["sex"]}]
+	const content = `questions = [
+	{name = "x", kind = "count", by = ["x"]}, {name = "sex", kind = "count", by = ["sex"]},
+]
 columns = {x.categories = ["common", "rare"], sex.categories = ["F", "M"]}
 `
 	known := slices.Concat(slices.Repeat([]querytest.Row{{"x": "common", "sex": "F"}}, 208),
