@@ -179,6 +179,7 @@ func (node *Node) update() {
 	if roles := node.roleManager.roles; roles != nil {
 		node.shareKeys.updateShareKeys(roles.self.GetHospital())
 	}
+	node.shareKeys.deleteKeysAfterIsolation()
 	node.roleManager.deleteSecretsAfterDeparture()
 	node.updateAccess()
 	computedDigests := node.roleManager.updateFinishing()

@@ -19,6 +19,9 @@ const shareKeyRetryDelay = 10 * time.Second
 // also after a restart: 15 minutes by default.
 const idleRotationDivisor = 96
 
+// minIsolationTimeout is the least time without a quorum after which the keys are deleted, whatever their lifetime.
+const minIsolationTimeout = time.Hour
+
 // shareKeyRing holds and rotates the private share keys.
 type shareKeyRing struct {
 	*replica
@@ -32,6 +35,8 @@ type shareKeyRing struct {
 	firstKeyRound uint64
 	// isBusy is set during a call of the store, and for shareKeyRetryDelay after a failed one.
 	isBusy bool
+	// isolatedSince is zero while the validator hears a quorum.
+	isolatedSince time.Time
 }
 
 func (ring *shareKeyRing) findShareKeyIndex(publicKey escrow.PublicShareKey) int {
@@ -54,12 +59,7 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 		ring.firstKeyRound = ring.candidateRound + 1
 	}
 	if ring.findShareKeyIndex(hospital.ShareKey) > 0 {
-		obsolete := ring.keys[0].GetPublicKey()
-		ring.callShareKeyStore(func() (func(), error) {
-			err := ring.ShareKeyStore.DeleteKey(obsolete)
-			// A subslice would keep the deleted private key reachable in memory.
-			return func() { ring.keys = slices.Clone(ring.keys[min(1, len(ring.keys)):]) }, err
-		})
+		ring.deleteOldestKey()
 		return
 	}
 	isDue := announced == hospital.ShareKey && ring.isRotationDue(hospital.Name)
@@ -79,6 +79,38 @@ func (ring *shareKeyRing) updateShareKeys(self identity.HospitalIndex) {
 				ring.Logger.Info("announcing a new share key", "round", ring.state.Domain.Round)
 			}, err
 		})
+	}
+}
+
+func (ring *shareKeyRing) deleteOldestKey() {
+	obsolete := ring.keys[0].GetPublicKey()
+	ring.callShareKeyStore(func() (func(), error) {
+		err := ring.ShareKeyStore.DeleteKey(obsolete)
+		// A subslice would keep the deleted private key reachable in memory.
+		return func() { ring.keys = slices.Clone(ring.keys[min(1, len(ring.keys)):]) }, err
+	})
+}
+
+// deleteKeysAfterIsolation deletes the round's key and all older ones once the validator has heard no quorum for their
+// lifetime. It may have missed its departure, and they decrypt the check-ins of ended rounds. The open round's shares
+// are stored decrypted, so after a partition that round still ends.
+func (ring *shareKeyRing) deleteKeysAfterIsolation() {
+	state, now := ring.state, ring.Host.Now()
+	index := state.Committee.FindIndex(ring.self)
+	if index < 0 || state.Height == 0 || ring.peers.HasQuorum(state.Committee) {
+		ring.isolatedSince = time.Time{}
+		return
+	}
+	if ring.isolatedSince.IsZero() {
+		ring.isolatedSince = now
+	}
+	if ring.ShareKeyStore == nil || ring.ShareKeyLifetime == 0 || ring.isBusy ||
+		now.Sub(ring.isolatedSince) < max(ring.ShareKeyLifetime, minIsolationTimeout) {
+		return
+	}
+	if ring.findShareKeyIndex(state.Membership.Hospitals[index].ShareKey) >= 0 {
+		ring.Logger.Warn("deleting a share key, because no quorum has answered for share_key_lifetime")
+		ring.deleteOldestKey()
 	}
 }
 

@@ -6,6 +6,10 @@ var trustBugs = []bug{{
 	original: "&& source.opening.Domain.Epoch == verifier.GetEpoch()", replacement: "",
 	detectors: []string{"cli.TestEndedEpochSuppliesNoModelIfOneValidatorIsHonest"},
 }, {
+	name: "an isolated validator keeps its share key", file: "node/node.go",
+	original: "node.shareKeys.deleteKeysAfterIsolation()", replacement: "",
+	detectors: []string{"node.TestIsolatedValidatorsDeleteTheirShareKeysAndKeepTheRound"},
+}, {
 	name: "a receipt replaces unproven pins", file: "client/submission/pins.go",
 	original: "addPin(slices.Clone(trust.pins), ", replacement: "addPin(nil, ",
 	detectors: []string{"../workstation.TestWithheldPrefixesAreCheckedAtTheNextHonestAnswer"},
@@ -87,7 +91,7 @@ var trustBugs = []bug{{
 	detectors: []string{"ledger/consensus.TestVotesThatNameAnotherCommitteeAreIgnored"},
 }, {
 	name: "votes do not sign their committee", file: "round/state.go",
-	original: "state.Committee.BindKeys()", replacement: "",
+	original: "state.Committee.BindKeys(snapshot.EpochStartRoot)", replacement: "",
 	detectors: []string{"node/catchup.TestCertificatesOfAnAbandonedEpochDoNotStallTheLedger"},
 }, {
 	name: "a branch halts before peers can prove a later epoch", file: "node/catchup/epoch_branch.go",
