@@ -53,7 +53,7 @@ var consentBugs = []bug{{
 }, {
 	name: "cohort: a metric has other reporters", file: "../workstation/mask.go",
 	original: ", round.checkMetricReports(trained))", replacement: ")",
-	detectors: []string{"workstation.TestCohortAdmitsOnlyAnUpdateWithEachMetric"},
+	detectors: []string{"../workstation.TestCohortAdmitsOnlyAnUpdateWithEachMetric"},
 }, {
 	name: "query: the release omits a hospital", file: "round/roster.go",
 	original: "state.checkQueryAttendance(); err != nil", replacement: "state.checkQueryAttendance(); false",
