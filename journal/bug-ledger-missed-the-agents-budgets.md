@@ -27,5 +27,7 @@ One aborted round after a restore.
 **Limits.** A lost release whose result fewer than f+1 hospitals have verified is not charged, since that is what f liars can claim. Neither is one before the upgrade.
 A workstation that only its own `max_epsilon` stops does not report, because its hospital can raise that without a vote. `workstation status` has each one's true figure.
 
+**On real processes,** four validators returned to backups from before all three releases of a study. After the agents' restart, it was `out_of_budget` with the earlier `spent_rho`, and `audit verify` stated its epsilon of 2.
+
 **Tests.** `agent.TestLedgerFollowsTheAgentsBudgets` runs whole agents and validators. In package `round`: `TestUncreditedUploadsPauseAStudy`, `TestReportsOfAHospitalRemoveOnlyItsOwnWorkstations`,
 `TestReportsOfMoreThanFHospitalsChargeLostReleases` and `TestLostReleaseEndsAQueryWithNoise`. Also `audit.TestEpsilonIncludesTheReleasesThatARestoreHasLost` and `workstation.TestRestartedWorkstationReportsItsVerifiedRelease`.
