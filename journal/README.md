@@ -225,6 +225,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A sign-on session outlasted its user's membership by 8 hours](bug-sign-on-outlasted-the-group.md) | |
+| [A validator that missed its departure kept its share key](bug-isolated-validator-kept-its-share-key.md) | |
 | [Under a fixed limit, the digits of statistics ended the packing](bug-fixed-digits-ended-the-packing.md) | |
 | [Several rows of one patient counted unless an option named the ID column](bug-repeated-patients-needed-an-option.md) | |
 | [The metrics `val` and `val/acc` ended the MLflow tracker](bug-mlflow-file-store-names.md) | |
