@@ -257,11 +257,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Clients keep waiting for a study that is left or deleted](bug-clients-wait-for-a-deleted-study.md) | |
 | [A study's backoff ends too late or too early](bug-backoff-ends-wrongly.md) | |
 | [Restart loops prolonged a long training time](bug-restart-loops-prolong-a-training-time.md) | |
-| [Tensors whose steps vary by many decades get flags and repetitions](bug-tiny-steps-of-few-hospitals.md) | |
+| [Tensors whose steps vary by many decades got flags and repetitions](bug-tiny-steps-of-few-hospitals.md) | |
 | [With `update_bits=15`, a small VQ-VAE repeated nearly every round](bug-packing-and-digits-alternated.md) | |
 | [The upgrade ended an exact query that a hospital had left for a moment](bug-upgrade-ended-a-waiting-exact-query.md) | |
 | [A loss of quorum just after a task's issue removed its training time](bug-early-outage-removes-the-training-time.md) | |
-| [A restart during a repetition loses the finalized step](bug-restart-in-a-repetition.md) | |
+| [A restart during a repetition lost the finalized step](bug-restart-in-a-repetition.md) | |
 | [A halt used up the training time](bug-halt-uses-up-the-training-time.md) | |
 | [A small correction of clocks removed the training time](bug-frozen-agreed-time-removes-the-training-time.md) | |
 | [After an aborted round, a study with noise never ended](bug-aborts-keep-a-private-study-active.md) | |
@@ -280,7 +280,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An unmasked update outlasted the next start](bug-held-update-in-plaintext.md) | |
 | [A tensor that at most f hospitals train got 5% of its step](bug-head-of-one-hospital-was-clipped.md) | |
 | [The first round turned shared Adam moments into 0](bug-first-round-lost-adam-moments.md) | |
-| [In a model's first round, one faulty workstation can overwrite a small tensor](bug-first-limits-follow-the-values.md) | |
+| [In a model's first round, one faulty workstation could overwrite a small tensor](bug-first-limits-follow-the-values.md) | |
 | [A crash before a repeated round dropped a finalized update](bug-crash-dropped-a-held-update.md) | |
 | [A new configuration dropped the updates of a repeated round](bug-configuration-dropped-held-updates.md) | |
 | [With 21 studies, half of a BF16 model's weights never moved](bug-16-bit-steps-stalled-among-studies.md) | |
