@@ -23,7 +23,7 @@ The log named the absent workstation, and the query's author chooses the bounds,
 A refusal for the workstation's own benefit must come before it takes part, so `--check` runs the same code on the output of `study show --json`.
 
 **Cost.** A wrong table now biases a noisy answer, with a warning on the workstation, where it had been left out. No interval covers that.
-[A note that consists of valid rows](bug-tables-misread-in-silence.md#quotes) needs `--quoting csv`.
+[A file that does not have its header's format](bug-rows-decided-the-quoting.md) needs `--quoting`.
 
 **Tests.** `model.TestRowBeyondMaxRowsMovesNoisySumsByAtMostOneRow`, and the tests of neighboring files and frames in `test_table_command.py`.
 `model.TestSumsBeyondTheBoundAreRefused` lost its noisy half, which had asserted the refusal.

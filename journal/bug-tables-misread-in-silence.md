@@ -18,11 +18,10 @@ The header now decides both: by the first column's name, and by the delimiter.
 ## Quotes
 
 Take a line that opens a quote, N whole rows, and a line that closes it. From a program that quotes, that is one patient with a long note, and must count at most 1. From one that does not, it is N + 2 patients, and
-must count at least N. No reader can do both, and with noise it cannot refuse. `--quoting` selects a reading, which then has the sensitivity of one row for all files of its format. Without it, a quote in the header means CSV quoting.
-Otherwise the lines are rows if the first and the last have the header's number of cells and, except with tabs, two are valid by themselves. `--check` reports the case.
+must count at least N. No reader can do both, and with noise it cannot refuse. `--quoting` selects a reading, which then has the sensitivity of one row for all files of its format. Without it, [the header decides](bug-rows-decided-the-quoting.md).
 
 The first fix read every file with commas as quoted. A second trial then moved a count by 100 deviations with the notes `"big lesion` and `scar of 2"`, which ordinary data has, whereas a note that consists of valid rows is rare.
-A third trial then pasted a diary of 90 valid rows into one note, which counted 91 times. Its last line was no row, hence the condition on that. A note that ends in a whole row still counts several times.
+A third trial then pasted a diary of 90 valid rows into one note, which counted 91 times. Guesses from the rows were then given up.
 Requiring the option for each query with noise was rejected on paper, because it would refuse every existing command.
 
 ## The reader

@@ -30,8 +30,6 @@ class RowReader:
     delimiter: str = field(init=False)
     joined_lines: list[Row] = field(default_factory=list, init=False)
     """The lines that have the cells of a whole row, although quotes have joined them with another such line."""
-    quoted_numbers: list[int] = field(default_factory=list, init=False)
-    """The rows of `joined_lines` that stay one row with noise."""
     _start: int = field(init=False)
     """The index of the next line."""
     _problems: dict[str, tuple[str, int]] = field(default_factory=dict, init=False)
@@ -43,6 +41,29 @@ class RowReader:
         self.delimiter, (self.names, self._start) = max(
             headers.items(), key=lambda item: (len(keys & set(map(normalize_text, item[1][0]))), len(item[1][0]))
         )
+
+    def check_quoting(self) -> None:
+        """Refuse a file in which quotes may join rows, if another quote shows that its writer does not quote cells."""
+        if self.quoting is not None or self._has_plain_tabs():
+            return
+        text, delimiter = "".join(self.lines), re.escape(self.delimiter)
+        offsets: dict[str, int] = {}
+        for match in re.finditer(rf'(?<![^{delimiter}\r\n])"((?:[^"]++|"")*+)"(?![^{delimiter}\r\n])|"', text):
+            cell = match[1]
+            if cell is None:
+                offsets.setdefault("stray", match.start())
+            elif cell.count(self.delimiter) >= len(self.names) - 1 and re.search(r"[\r\n]", cell):
+                offsets.setdefault("joining", match.start())
+        if len(offsets) == 2:
+            stray, joining = (len(re.split(r"\r\n?|\n", text[: offsets[key]])) for key in ("stray", "joining"))
+            raise DataError(
+                f"line {stray} has a quote that encloses no cell, so the one in line {joining} may join several "
+                f"patients; {_QUOTING_ADVICE}, or else --quoting csv"
+            )
+
+    def _has_plain_tabs(self) -> bool:
+        """Return whether the header is that of tab-separated values, whose standard has no quoting."""
+        return self.delimiter == "\t" and '"' not in self.lines[0]
 
     def _parse_header(self, delimiter: str) -> tuple[list[str], int]:
         """Return the names and the number of their lines."""
@@ -96,10 +117,7 @@ class RowReader:
         rows = [(number, cells) for line in lines if (cells := self._split_line(line))]
         if len(rows) < 2:
             return True
-        # Stray quotes are in whole rows, whereas a note seldom ends with one.
-        if '"' in self.lines[0] or not (self._split_line(lines[0]) and self._split_line(lines[-1])):
-            self.quoted_numbers.append(number)
-        elif self.has_noise and self.delimiter == "\t":
+        if self.has_noise and self._has_plain_tabs():
             problem = f"row {number}: quotes enclose lines that are whole rows; give --quoting csv or --quoting none"
             self._add_problem(problem, "each line of a tab-separated file is a row")
             return False

@@ -53,7 +53,7 @@ def read_table(
             positions.update(_find_patient_ids(reader.names))
         frame = _create_frame(reader.read_rows(), reader.names, sorted(positions | {0}))
         lines = _create_frame(reader.joined_lines, reader.names, sorted(positions | {0}))
-        frame = _split_joined_rows(frame, lines, find_valid_rows(lines), reader)
+        _report_joined_rows(lines, find_valid_rows(lines), has_noise)
         if not id_column and not has_first_column:
             frame = _remove_totals(frame, 0, has_noise, has_ids=bool(_ID_NAME_PATTERN.search(frame.columns[0].strip())))
         frame.attrs[DELIMITER_ATTRIBUTE] = reader.delimiter
@@ -63,6 +63,18 @@ def read_table(
         return frame
     id_position = find_column(frame.columns, id_column)
     return _remove_repeats(_remove_totals(frame, id_position, has_noise, has_ids=True), id_position, has_noise)
+
+
+def check_quoting(path: Path, encoding: str, quoting: str | None) -> None:
+    """Call `RowReader.check_quoting`, which needs no query. `read_table` reports all other faults of the file."""
+    try:
+        with path.open("rb") as file:
+            if file.read(4) in (b"PAR1", *_SPREADSHEET_SIGNATURES):
+                return
+        header, *lines = _decode_lines(path, encoding, "backslashreplace")
+    except (OSError, ValueError):
+        return
+    RowReader([header.removeprefix("\ufeff"), *lines], (), quoting, has_noise=False).check_quoting()
 
 
 def _find_patient_ids(names: Iterable[str]) -> list[int]:
@@ -128,20 +140,17 @@ def _create_frame(rows: Iterable[Row], names: Sequence[str], positions: Sequence
     return frame.set_axis([names[position] for position in positions], axis="columns")
 
 
-def _split_joined_rows(frame: pd.DataFrame, lines: pd.DataFrame, is_valid: Array, reader: RowReader) -> pd.DataFrame:
-    """Report each row of which two `lines` would be patients by themselves, and with noise replace it by its lines."""
+def _report_joined_rows(lines: pd.DataFrame, is_valid: Array, has_noise: bool) -> None:
+    """Report the first row of which two `lines` would be patients by themselves."""
     numbers = lines.index[is_valid]
     numbers = numbers[numbers.duplicated()]
     if numbers.empty:
-        return frame
+        return
     problem = (
         f"row {numbers[0]}: quotes enclose lines that are valid rows by themselves; give --quoting none if each line "
         "is a patient, or --quoting csv if they are one cell"
     )
-    fallback = "they are one cell" if numbers[0] in reader.quoted_numbers else "each is a row"
-    report_problem(problem, fallback, has_noise=reader.has_noise)
-    numbers = numbers[~numbers.isin(reader.quoted_numbers)]
-    return pd.concat([frame[~frame.index.isin(numbers)], lines[lines.index.isin(numbers)]]).sort_index(kind="stable")
+    report_problem(problem, "they are one cell", has_noise=has_noise)
 
 
 def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_ids: bool) -> pd.DataFrame:

@@ -18,7 +18,7 @@ from typing import Any
 try:
     import pandas as pd
 
-    from fedledger._table_file import read_table
+    from fedledger._table_file import check_quoting, read_table
 except ModuleNotFoundError as error:
     raise ModuleNotFoundError(f"{error}; run `pip install 'fedledger[statistics]'`", name=error.name) from error
 
@@ -26,6 +26,7 @@ from fedledger._format import StoredTensor, encode_file
 from fedledger._runner import run_trainer
 from fedledger._sums import LOGGER, DataError, compute_sums, find_valid_rows, list_used_columns
 from fedledger._task import Outcome, Task
+from fedledger._transport import find_socket_path
 
 __all__ = ["DataError", "answer_query", "evaluate_model", "send_rows"]
 
@@ -128,6 +129,9 @@ def main() -> None:
         send_rows(task, _read_rows(_get_query(task), options), decimal_mark=options.decimal_mark)
 
     try:
+        # A command starts after its workstation has checked in, when a refusal would reveal the row.
+        if options.check or find_socket_path(options.directory) is not None:
+            check_quoting(options.path, options.encoding, options.quoting)
         if options.check:
             _check_table(options)
         else:

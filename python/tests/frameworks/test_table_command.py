@@ -90,6 +90,7 @@ def encode_parquet(**columns: Any) -> bytes:
     ("format_rows", "delimiter", "texts", "flags"),
     [
         (quote_cells, ",", ["a\nb", "x\ntired, weak, pale, dizzy", "x\n1,70,1,x\n2,70,1,x\nend", "\r", "\udcff"], []),
+        (quote_cells, ",", ["x\n1,70,1,x\n2,70,1,x\n3,70,1,x"], []),
         (quote_cells, ",", ["x\n1,70,1,x\n2,70,1,x\n3,70,1,x"], ["--quoting=csv"]),
         (quote_cells, ";", ["x\n1;70;1;x\n2;70;1;x\n3;70;1;x"], ["--decimal-mark=,", "--quoting=csv"]),
         (quote_cells, "\t", ["a\nb\nc"], []),
@@ -192,7 +193,9 @@ def test_stray_quotes_drop_no_patient(delimiter: str) -> None:
     )
     with pytest.raises(SystemExit, match="row 3: quotes enclose lines that are valid rows"):
         run_command(content, create_query())
-    assert run_command(content, create_query(has_noise=True))[2] == [5, 0]
+    assert run_command(content, create_query(has_noise=True), "--quoting=none")[2] == [5, 0]
+    if delimiter == "\t":
+        assert run_command(content, create_query(has_noise=True))[2] == [5, 0]
     assert run_command(content.replace("weight", '"weight"'), create_query(has_noise=True))[2] == [3, 0]
     assert run_command(content, create_query(), "--quoting=none")[2] == [5, 0]
     assert run_command(content, create_query(), "--quoting=csv")[2] == [3, 0]
@@ -295,15 +298,36 @@ def test_column_of_patient_ids_detects_repeats_without_the_option(name: str) -> 
     assert run_command(content_bytes, create_query(has_noise=True))[2] == [1, 0]
 
 
-def test_note_with_a_pasted_table_is_one_patient() -> None:
-    content = quote_cells([["weight", "died", "note"], ["70", "1", "diary\n" + "70,1,x\n" * 9 + "end"]], ",")
-    assert run_command(content, create_query(has_noise=True))[2] == [1, 0]
+def test_malformed_quotes_that_may_join_rows_are_refused_before_the_trainer_connects(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    content = 'weight,died,note\n70,1,"big\n70,1,\n70,1,scar of 2"\n'
+    connections = []
+    monkeypatch.setattr(statistics, "run_trainer", lambda *arguments, **options: connections.append(arguments))
+    with pytest.raises(SystemExit, match=r"line 5 has a quote .* line 2 may join .* --quoting none"):
+        run_command(content + '70,1,5"\n', {}, "--directory=.")
+    assert not connections
+    for accepted, *flags in (
+        (content + '70,1,"5"""\n',),
+        ('weight,died,note\n70,1,5"\n70,1,"two\nlines"\n',),
+        (content + '70,1,5"\n', "--quoting=none"),
+    ):
+        with pytest.raises(FileNotFoundError, match="output"):
+            run_command(accepted, {}, "--directory=.", *flags)
+    assert len(connections) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stray quotes in two rows have the same bytes")
-def test_note_that_ends_in_a_whole_row_is_one_patient_without_the_option() -> None:
-    content = quote_cells([["weight", "died", "note"], ["70", "1", "diary" + "\n70,1,x" * 9]], ",")
-    assert run_command(content, create_query(has_noise=True))[2] == [1, 0]
+@pytest.mark.parametrize("delimiter", ",;|")
+@pytest.mark.parametrize("ending", ["", "\nend"])
+def test_cell_with_a_pasted_table_is_one_patient(ending: str, delimiter: str) -> None:
+    rows = [["weight", "died", "note"], ["70", "1", "diary" + f"\n70{delimiter}1{delimiter}x" * 9 + ending]]
+    assert run_command(quote_cells(rows, delimiter), create_query(has_noise=True))[2] == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one quoted cell has the same bytes")
+def test_stray_quotes_between_commas_drop_no_patient_without_the_option() -> None:
+    content = 'weight,died,note\n70,1,"big\n70,1,\n70,1,scar of 2"\n'
+    assert run_command(content, create_query(has_noise=True))[2] == [3, 0]
 
 
 def test_only_column_may_have_decimal_commas() -> None:
