@@ -38,7 +38,7 @@ Let v never report, and let all others report m. The aggregate is a sum, and v s
 A metric therefore cannot be exact if all report, true if one does not, and hide that one from subtraction. Under `exact`, subtraction exposes a whole update too.
 `cohort` has one roster, and `differential` no metrics. `model.TestAbsenceDoesNotNameTheWorkstationWithoutAReport` stays an expected failure.
 
-Under `cohort`, a workstation that reports only in some rounds still shows its score, if those rounds evaluate nearly the same model. Refusing its update would name it, and abort the round. That was not built.
+Under `cohort`, a workstation that reports only in some rounds would show its score, if those rounds evaluate nearly the same model. It therefore [refuses such an update](bug-cohort-exposed-a-score.md).
 
 ## Tests
 

@@ -104,7 +104,7 @@ func (state *State) updateStudyRecord(next *Snapshot, view StudyView) {
 		study.IsEnded = true
 	}
 	hadRoster := study.GetID() == state.Study.GetID() && state.Roster != nil
-	if hadRoster && study.GetQuery() != nil && study.Settings.IsDifferential() && state.Snapshot.IsBeforeProtocol6() {
+	if hadRoster && study.GetQuery() != nil && study.Settings.IsDifferential() && next.IsBeforeProtocol6() {
 		// From protocol 6 on, findEndReason ends the query only if a workstation has paid for the round.
 		study.IsEnded = true
 	}
