@@ -8,3 +8,6 @@ A model's trial of clients found it. A late command saved its model on SIGTERM, 
 which covers a killed agent.
 
 **Test.** `TestOutputWrittenAfterTheRoundIsDeleted` and `TestOutputWrittenAfterTheAgentIsKilledIsDeleted`.
+
+**Failed attempt: no file on disk during the round.** With a `memfd` as `$FEDLEDGER_OUTPUT`, `cp` and `fedledger.save_model` worked. `safetensors.numpy.save_file`, `mv` and a write through a temporary file failed,
+because they create a file beside the path. The command writes the file itself, so the agent cannot encrypt it. A trainer on the socket needs no file.
