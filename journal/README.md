@@ -225,6 +225,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A hospital's first batch can show one workstation's norms (open)](bug-first-batch-shows-a-norm.md) | |
 | [With noise, the rows decided how quotes were read](bug-rows-decided-the-quoting.md) | |
 | [A sign-on session outlasted its user's membership by 8 hours](bug-sign-on-outlasted-the-group.md) | |
 | [A validator that missed its departure kept its share key](bug-isolated-validator-kept-its-share-key.md) | |
