@@ -20,10 +20,14 @@ also in a native call. The model and the reply pass through pipes, so the socket
 | Fork after the import | Rejected on paper. It copies each secretly seeded generator, so noise repeats, and it breaks CUDA and threads |
 | Import twice, and restore the generators that agree | Rejected on paper. It must still find each generator, and misses other state |
 | For an object, import the module that has it | Rejected on paper. It would lose in silence what the script has set, such as a noise level |
-| For an object, run the script again up to `run_task` | Chosen. A script must already work as a command, which starts in each round |
+| For an object, run the script again up to `run_task` | Chosen, if the script has no code of its own for a task |
 
-Instances and closures stay in the trainer's process with secret seeds, as in the last release, since a SuperNode cannot run them either. So does the app of a notebook or a test runner,
+Instances and closures keep one process with secret seeds, as in the last release, since a SuperNode cannot run them either. So does the app of a notebook or a test runner,
 whose command line is not the trainer's, and of a script whose second run fails. A `ClientApp` then gets a warning.
+
+A model's trial found two regressions of the first version. A script's own code around `run_task` ran in each worker too, so a saved cursor advanced three times and a lock blocked each round.
+Such a script now keeps one process, with the warning. A named instance was imported twice, first only to learn its type. That first worker now serves all its messages, and is replaced after an interruption.
+The cases `callback` of `test_client_that_no_supernode_can_run_keeps_its_process` and `test_named_instance_is_imported_once_for_all_tasks` show them.
 
 ## Cost
 

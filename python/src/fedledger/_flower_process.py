@@ -1,7 +1,7 @@
 """Gives each message of a Flower app a new process, as a SuperNode does.
 
 The process imports the app by its name. For an object, it runs the trainer's script up to `Adapter.run_task`, because
-the script may have configured the app.
+the script may have configured the app. An instance of a client keeps one process.
 """
 
 import logging
@@ -9,6 +9,7 @@ import multiprocessing
 import pkgutil
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,8 +25,9 @@ from fedledger._flower_app import FlowerClient, can_evaluate, find_client_fn
 from fedledger._flower_messages import MessageHandler, Reply, Request
 from fedledger._random import seed_generators
 from fedledger._restart import find_start_options, has_command_line
+from fedledger._runner import run_trainer
 from fedledger._task import Task
-from fedledger._worker import TRAINER_CHANNEL, Worker, WorkerExitError
+from fedledger._worker import TRAINER_CHANNEL, Channel, Worker, WorkerExitError
 
 _LOGGER = logging.getLogger("fedledger.flower")
 _WORKER_SOURCE = """import sys
@@ -54,9 +56,11 @@ class AppRunner:
         self._handler: MessageHandler | None = None
         self._start_worker: Callable[[], Worker] | None = None
         self._next_worker: Worker | None = None
-        self._is_next_loaded = self._has_loaded = False
-        if isinstance(client, str):
-            client = self._load_named_app(client) if TRAINER_CHANNEL is None else pkgutil.resolve_name(client)
+        self._is_next_loaded = self._has_loaded = self._is_instance = False
+        if isinstance(client, str) and TRAINER_CHANNEL is not None:
+            client = pkgutil.resolve_name(client)
+        elif isinstance(client, str):
+            self._load_named_app(client)
         elif _is_deployable(client) and _is_called_by_script(caller):
             self._start_worker = partial(Worker, sys.orig_argv[1:], **find_start_options())
         elif isinstance(client, ClientApp):
@@ -65,27 +69,30 @@ class AppRunner:
             self._handler = MessageHandler(client)
             self.can_evaluate = can_evaluate(self._handler.app)
 
-    def _load_named_app(self, name: str) -> FlowerClient | str:
-        """Return the client if it is an instance, and otherwise `name`, whose worker awaits the first message."""
+    def _load_named_app(self, name: str) -> None:
+        """Start the worker of the first message, and wait for its import."""
         start_worker = partial(Worker, ["-u", "-c", _WORKER_SOURCE.format((name, list(map(str, sys.path)), sys.argv))])
         worker = start_worker()
         try:
             description: _AppDescription = worker.receive_reply()
         except WorkerExitError as error:
             raise WorkerExitError(f"cannot load {name!r}: {error}") from None
-        if description.is_instance:
-            worker.stop_process()
-            instance: FlowerClient = pkgutil.resolve_name(name)
-            return instance
-        self.can_evaluate = description.can_evaluate
+        self._is_instance, self.can_evaluate = description.is_instance, description.can_evaluate
         self._start_worker, self._next_worker = start_worker, worker
         self._is_next_loaded = self._has_loaded = True
-        return name
 
-    def serve_trainer(self) -> None:
-        """If this process is a worker that runs the trainer's script, handle its message and exit."""
-        if TRAINER_CHANNEL is not None and self._handler is not None:
-            _serve_message(self._handler, is_instance=False)
+    def start_task(self, caller: FrameType) -> None:
+        """Note who calls `Adapter.run_task`. A worker that runs the trainer's script handles its message and exits."""
+        if self._handler is None:
+            return
+        if TRAINER_CHANNEL is not None:
+            _serve_messages(self._handler, is_instance=False)
+        if self._start_worker is not None and caller.f_globals is not run_trainer.__globals__:
+            self._share_process("each new one would repeat the script's own code for the task")
+
+    def _share_process(self, reason: str) -> None:
+        _LOGGER.warning(_SHARED_PROCESS_WARNING, reason)
+        self._start_worker = self._next_worker = None
 
     def prepare_worker(self) -> None:
         """Start the process of the next message, so that its import overlaps the wait for the next task."""
@@ -117,14 +124,22 @@ class AppRunner:
             reply: Reply = worker.receive_reply()
         except BaseException as error:
             worker.stop_process()
-            if self._has_loaded or not isinstance(error, WorkerExitError):
-                raise
-            # The script may hold a port or a lock.
-            _LOGGER.warning(_SHARED_PROCESS_WARNING, "a second run of the script did not reach Adapter.run_task")
-            self._start_worker = None
-            return None
-        worker.wait_for_exit()
+            has_exited = isinstance(error, WorkerExitError)
+            if not self._has_loaded and (has_exited or time.time() > task.deadline):
+                # The script may hold a port or a lock.
+                self._share_process("a second run of the script did not reach Adapter.run_task")
+                if has_exited:
+                    return None
+            raise
+        if _keeps_process(task, request, is_instance=self._is_instance):
+            self._next_worker, self._is_next_loaded = worker, True
+        else:
+            worker.wait_for_exit()
         return reply
+
+
+def _keeps_process(task: Task, request: Request, *, is_instance: bool) -> bool:
+    return is_instance and not (task._is_last and request.message_type == MessageType.TRAIN)
 
 
 def _is_deployable(client: FlowerClient) -> bool:
@@ -153,13 +168,22 @@ def serve_named_app(name: str) -> NoReturn:
     assert TRAINER_CHANNEL is not None
     TRAINER_CHANNEL.runs_script = False
     client = pkgutil.resolve_name(name)
-    _serve_message(MessageHandler(client), is_instance=isinstance(client, NumPyClient | Client))
+    _serve_messages(MessageHandler(client), is_instance=isinstance(client, NumPyClient | Client))
 
 
-def _serve_message(handler: MessageHandler, *, is_instance: bool) -> NoReturn:
+def _serve_messages(handler: MessageHandler, *, is_instance: bool) -> NoReturn:
     assert TRAINER_CHANNEL is not None
     TRAINER_CHANNEL.send_value(_AppDescription(is_instance, can_evaluate(handler.app)))
-    task, request = TRAINER_CHANNEL.request
+    while _serve_message(TRAINER_CHANNEL, handler, is_instance=is_instance):
+        del TRAINER_CHANNEL.request
+    sys.exit(0)
+
+
+def _serve_message(channel: Channel, handler: MessageHandler, *, is_instance: bool) -> bool:
+    """Return whether this process gets another message."""
+    task, request = channel.request
+    if is_instance:
+        seed_generators()  # As in AppRunner.run_message.
     reply = handler.handle_message(task, request)
     if reply.error is not None:
         # The class of the exception may be the app's, which the trainer must not import.
@@ -167,5 +191,5 @@ def _serve_message(handler: MessageHandler, *, is_instance: bool) -> NoReturn:
         traceback.print_exception(reply.error)
         function_name = "training" if request.message_type == MessageType.TRAIN else "evaluation"
         reply.error = RuntimeError(f"the app's {function_name} failed: {cause}")
-    TRAINER_CHANNEL.send_value(reply)
-    sys.exit(0)
+    channel.send_value(reply)
+    return _keeps_process(task, request, is_instance=is_instance)

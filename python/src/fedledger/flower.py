@@ -32,8 +32,8 @@ class Adapter:
     """Evaluates and trains a Flower client on tasks.
 
     `client` may be a name MODULE:ATTRIBUTE. As on a SuperNode, each message gets a new process, which imports that
-    module, or for an object runs this script again up to `run_task`. An instance of a client, and an app that is no
-    global variable, stay in this process, as with Flower's `start_client`.
+    module. For an object in a global variable, that process runs this script again, if `run_trainer` itself calls
+    `run_task`. An instance of a client and any other object keep one process, as with Flower's `start_client`.
     """
 
     def __init__(
@@ -51,7 +51,7 @@ class Adapter:
 
     def run_task(self, task: Task) -> Outcome:
         """Evaluate the global model, train it, save `Context.state` and send the result."""
-        self._runner.serve_trainer()
+        self._runner.start_task(sys._getframe(1))
         evaluation, state = self._evaluate_model(task, task.load_state(_STATE_NAME))
         reply = self._runner.run_message(task, self._create_request(task, MessageType.TRAIN, state))
         if reply.error is not None:

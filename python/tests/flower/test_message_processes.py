@@ -130,7 +130,7 @@ def test_constant_seeds_repeat_in_each_message_and_secret_ones_never() -> None:
         IMPORTS + "adapter = Adapter(client.app)\nclient.STEP = 3\nos.chdir('.')\n"
         "fedledger.run_trainer(adapter.run_task)",
         APP + "if __name__ == '__main__':\n    from fedledger.flower import Adapter\n    STEP = 3\n"
-        "    for task in fedledger.receive_tasks():\n        Adapter(ClientApp(create_client)).run_task(task)",
+        "    fedledger.run_trainer(Adapter(ClientApp(create_client)).run_task)",
     ],
     ids=["imported", "main"],
 )
@@ -145,12 +145,22 @@ def test_script_configures_the_app_of_each_message(source: str) -> None:
     [
         "fedledger.run_trainer(Adapter('client:instance').run_task)",
         "fedledger.run_trainer(Adapter(lambda context: client.instance.to_client()).run_task)",
+        "adapter = Adapter(client.app)\nfedledger.run_trainer(lambda task: adapter.run_task(task))",
     ],
-    ids=["instance", "closure"],
+    ids=["instance", "closure", "callback"],
 )
 def test_client_that_no_supernode_can_run_keeps_its_process(source: str) -> None:
     run_script(IMPORTS + source)
     assert count_distinct_draws() == [1, *[2] * 7]
+
+
+def test_named_instance_is_imported_once_for_all_tasks() -> None:
+    Path("client.py").write_text(APP + "print(os.getpid(), file=open('imports', 'a'), flush=True)")
+    adapter = Adapter("client:instance")
+    for is_last in (False, True):
+        adapter.run_task(create_task(Path("input"), Path("output"), _is_last=is_last))
+    assert len(Path("imports").read_text().split()) == 1
+    assert count_distinct_draws() == [1, *[4] * 7]
 
 
 def test_script_that_cannot_run_twice_keeps_its_process() -> None:
