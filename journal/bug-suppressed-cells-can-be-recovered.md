@@ -7,6 +7,8 @@ Found by a model's [review of the suppression](queries.md#small-cells).
 **Fixed for nested counts.** A count that includes a suppressed cell of a finer question is now the sum of that question's bands. If all questions are counts, and one has the columns of all others,
 the export's dependence on a small cell is then that cell's band alone, so it is the same for each size. That fixes both of the first two cases.
 The cost is a wider interval for such a total: 9 for each positive cell.
+A model's trial then got the value 410 for 160 patients beside a sparse histogram, because each suppressed cell counted as 5. Histograms are now left out, and a sum whose middle
+may be off by over a tenth has only its interval (`answer.TestSumOfSparseCellsHasNoMisleadingEstimate`).
 
 **For crossed questions, no export with true, bounded intervals can prevent it,** also within one answer. Take one answer with a count by a rare diagnosis and a count by sex, with the totals (K, s) and (f, m), where s is small and K + s = f + m. The totals do not say which sex the s patients have.
 To hide from a reader of all other rows whether s is 1 or 2, each export that is possible for (K, 1), (f, m) must also be possible for (K, 2), (f + 1, m), and the reverse. The same holds for (f, m + 1).

@@ -359,6 +359,23 @@ columns = {x.categories = ["0", "1", "2"], y.categories = ["0", "1"]}
 	}
 }
 
+func TestSumOfSparseCellsHasNoMisleadingEstimate(t *testing.T) {
+	var rows []querytest.Row
+	for index := range 60 {
+		rows = append(rows, querytest.Row{"x": fmt.Sprint(index % 40)})
+	}
+	for question, expected := range map[string]string{
+		`{kind = "histogram", columns = ["x"]}`: "total,count,all,all,count,65,60,69,false",
+		`{kind = "count", by = ["x"]}`:          "total,count,all,all,count,,40,360,true",
+	} {
+		content := `questions = [{name = "total", kind = "count"}, ` + question + `]
+columns.x = {min = 0, max = 39, decimals = 0, bin_width = 1}`
+		if actual := string(answerExactly(content, rows, true).FormatCSV()); !strings.Contains(actual, expected) {
+			t.Errorf("the export with %s is\n%.200s\nexpected %s", question, actual, expected)
+		}
+	}
+}
+
 // No table shows which sex the patients with the diagnosis have, so the count by sex cannot follow from their band.
 func TestCrossedQuestionsDoNotDetermineASmallCount(t *testing.T) {
 	const content = `questions = [

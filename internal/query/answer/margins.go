@@ -12,7 +12,8 @@ import (
 // leave 1. The sum follows from published values, and so tells nothing more.
 func deriveMargins(tables []*Table) {
 	counts := slices.DeleteFunc(slices.Clone(tables), func(table *Table) bool {
-		return !slices.Equal(table.Statistics, []string{"count"})
+		// A histogram's quantiles have their own edges, so its many sparse bins would widen a total for no gain.
+		return !slices.Equal(table.Statistics, []string{"count"}) || table.Name == HistogramTable
 	})
 	slices.SortStableFunc(counts, func(left, right *Table) int { return cmp.Compare(len(left.Keys), len(right.Keys)) })
 	for index, margin := range counts {
@@ -31,14 +32,13 @@ func deriveMargins(tables []*Table) {
 // bandSum is the sum of the bands of some cells.
 type bandSum struct {
 	low, high         float64
-	cellCount         int
 	hasSuppressedCell bool
 }
 
-// getValue is suppressed if the sum has only the suppressed cell.
+// getValue is suppressed unless the middle of the interval is within a tenth of each count in it.
 func (sum bandSum) getValue() Value {
 	value := Value{Estimate: math.Round((sum.low + sum.high) / 2), Low: sum.low, High: sum.high}
-	if sum.cellCount == 1 {
+	if sum.high-sum.low > sum.low/5 {
 		value.Estimate = math.NaN()
 		value.IsSuppressed = true
 	}
@@ -66,9 +66,7 @@ func (table *Table) sumBands(keys []string) map[string]bandSum {
 		}
 		name := fmt.Sprintf("%q", labels)
 		sum := sums[name]
-		sums[name] = bandSum{
-			sum.low + band.Low, sum.high + band.High, sum.cellCount + 1, sum.hasSuppressedCell || band.IsSuppressed,
-		}
+		sums[name] = bandSum{sum.low + band.Low, sum.high + band.High, sum.hasSuppressedCell || band.IsSuppressed}
 	}
 	return sums
 }
