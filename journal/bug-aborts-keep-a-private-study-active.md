@@ -24,6 +24,7 @@ A model's trial found that the upgrade's own abort was not counted, which it now
 
 A second reading of the argument below found one case that it does not cover: a round that aborts before any upload has cost nothing. That query now runs again
 (`round.TestAbortEndsAQueryWithNoiseOnlyIfAWorkstationHasPaid`). It ends at a credited upload, or once a workstation reports an uncredited one.
+A model's trial found that the repetition had the extra noise that follows an abort, and that a charge whose write had failed was reported as an upload. Both are fixed (also `workstation.TestChargeThatIsNotSavedCostsNoBudget`).
 
 Otherwise no second attempt fits three promises together: the stated epsilon even if a quorum returns to backups, the documented noise, and a release despite dropouts.
 

@@ -143,8 +143,11 @@ func TestNoUpdateLeavesWithoutNoiseAndASavedCharge(t *testing.T) {
 			_, err := round.MaskEncoded(func([]int32) {})
 			requireErrorText(t, err, "adds no noise")
 			update, err := round.Mask(trainModel(cluster.Model, 8))
-			if saveCount != 1 || round.GetPrivacyBudget().RemainingRoundCount != 2 {
-				t.Errorf("%d saves leave the budget %+v, expected 1 and 2 rounds", saveCount, round.GetPrivacyBudget())
+			expectedCount := map[bool]uint64{true: 2, false: 3}[saveErr == nil]
+			if budget := round.GetPrivacyBudget(); saveCount != 1 || budget.RemainingRoundCount != expectedCount ||
+				(update == nil) != (saveErr != nil) {
+				t.Errorf("%d saves leave the budget %+v, expected 1, %d rounds, and an update only if saved",
+					saveCount, budget, expectedCount)
 			}
 			if saveErr != nil {
 				requireErrorText(t, err, saveErr.Error())

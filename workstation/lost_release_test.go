@@ -1,6 +1,8 @@
 package workstation
 
 import (
+	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 
@@ -68,6 +70,17 @@ func TestRestartedWorkstationReportsItsVerifiedRelease(t *testing.T) {
 	expected := protocol.BudgetReport{SpentRho: 4 * roundRho, ReleasedRho: 3 * roundRho}
 	if report := requireValue(newAccountant(config)).GetReport(opening); report == nil || *report != expected {
 		t.Errorf("the report is %+v, expected %+v", report, expected)
+	}
+}
+
+func TestChargeThatIsNotSavedCostsNoBudget(t *testing.T) {
+	opening := setBudget(&submission.Opening{}, 0)
+	accountant := requireValue(newAccountant(Accounting{Save: func([]byte) error { return io.ErrShortWrite }}))
+	if err := accountant.ChargeRound(opening); !errors.Is(err, io.ErrShortWrite) {
+		t.Fatalf("ChargeRound has error %v, expected that of Save", err)
+	}
+	if _, total := accountant.GetBudget(opening); total.Rho != 0 || accountant.GetReport(opening) != nil {
+		t.Errorf("the total is %v with the report %+v, expected 0 and none", total.Rho, accountant.GetReport(opening))
 	}
 }
 

@@ -26,7 +26,8 @@ func countHospitals(counts []int) int {
 func (roster *Roster) assignNoise(context *Context) error {
 	faultLimit := roster.GetCollusionLimit()
 	honestCount := countHospitals(roster.hospitalCounts) - faultLimit
-	if context.Domain.Round <= context.getLastLowCoverageRound() {
+	// A query is repeated only after a round without any upload, which more noise would not have saved.
+	if context.Study.GetQuery() == nil && context.Domain.Round <= context.getLastLowCoverageRound() {
 		counts := roster.hospitalCounts
 		if context.Snapshot.IsBeforeProtocol6() {
 			counts = context.Directory.GetEligibleCounts()

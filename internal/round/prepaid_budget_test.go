@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
@@ -137,7 +138,9 @@ func TestAbortEndsAQueryWithNoiseOnlyIfAWorkstationHasPaid(t *testing.T) {
 		return ledger
 	}
 	ledger := newLedger()
+	firstCoverage := findLast[auditlog.Roster](ledger, "roster").NoiseCoverage
 	ledger.publishRound(1)
+	requireEqual(t, "NoiseCoverage", findLast[auditlog.Roster](ledger, "roster").NoiseCoverage, firstCoverage)
 	requireEqual(t, "HasReleased", ledger.getStudy(1).Membership.HasReleased, true)
 
 	ledger = newLedger()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"tavora.example/fedledger/internal/differential"
@@ -206,12 +207,18 @@ func (accountant *Accountant) ChargeRound(opening *Opening) error {
 	if err := accountant.checkRoundLocked(opening); err != nil || budget == nil {
 		return err
 	}
+	previous := accountant.state
+	accountant.state.Studies = maps.Clone(previous.Studies)
 	accountant.state.Charges = charges.Add(differential.NewCharges(budget.Unit, budget.RoundRho))
 	budget.SpentRho += budget.RoundRho
 	name := opening.getStudyName()
 	releasedRho := max(accountant.state.Studies[name].ReleasedRho, opening.SpentRho)
 	accountant.state.Studies[name] = account{*budget, opening.Settings.GetDelta(), releasedRho}
-	return accountant.saveLocked()
+	err := accountant.saveLocked()
+	if err != nil {
+		accountant.state = previous // No update leaves the process.
+	}
+	return err
 }
 
 func (accountant *Accountant) saveLocked() error {
