@@ -95,9 +95,11 @@ type Client struct {
 	latestCredit atomic.Pointer[auditlog.Contribution]
 	// studyID is 0 until a certified task or opening has named study.
 	studyID atomic.Uint32
-	// latestTaskIndex is the log index of the latest task, and artifact the latest result of downloadArtifact.
+	// latestTaskIndex is the log index of the latest task.
 	latestTaskIndex atomic.Int64
-	artifact        atomic.Pointer[partialArtifact]
+	// By the name of the operation, artifacts holds the latest *partialArtifact that downloadArtifact has completed,
+	// and interruptedDownloads the *remoteDownload that the next call resumes.
+	artifacts, interruptedDownloads sync.Map
 	// historyCheckRound is the latest round in which verifyHistory has asked further gateways.
 	historyCheckRound atomic.Uint64
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.

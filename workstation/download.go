@@ -2,6 +2,7 @@ package workstation
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tavora.example/fedledger/internal/client/failover"
@@ -15,13 +16,16 @@ func (task *Task) findBaseModel() []byte {
 	task.client.mutex.Lock()
 	base := task.client.model
 	task.client.mutex.Unlock()
-	manifest := task.opening.Manifest
-	// A gateway copies the averaged tensors for each request, whereas all downloads of a whole model share one copy.
-	// A few kept counters, as in BatchNorm, do not justify that.
-	if manifest.GetAveragedSize() > len(base)/8*7 || !manifest.IsCanonical(base) {
+	if !task.hasLargeKeptTensors(len(base)) || !task.opening.Manifest.IsCanonical(base) {
 		return nil
 	}
 	return base
+}
+
+// hasLargeKeptTensors takes the size of the model. A gateway copies the averaged tensors for each request, whereas all
+// downloads of a whole model share one copy. A few kept counters, as in BatchNorm, do not justify that.
+func (task *Task) hasLargeKeptTensors(sizeBytes int) bool {
+	return task.opening.Manifest.GetAveragedSize() <= sizeBytes/8*7
 }
 
 // watchDownload returns a context whose calls report their progress to download.
@@ -38,9 +42,15 @@ func (attempt *attempt) watchDownload(ctx context.Context, download *failover.Do
 }
 
 // downloadModel gets and verifies the round's model. It takes the kept tensors from base unless that is nil.
-func (task *Task) downloadModel(ctx context.Context, attempt *attempt, base []byte) ([]byte, error) {
+func (task *Task) downloadModel(
+	ctx context.Context, attempt *attempt, download *remoteDownload, base []byte,
+) ([]byte, error) {
 	manifest := task.opening.Manifest
-	attempt.maxBodyBytes = manifest.GetFileSize()
+	sizeBytes := manifest.GetFileSize()
+	if base == nil && sizeBytes > initialRangeBytes && task.hasLargeKeptTensors(sizeBytes) {
+		return task.downloadKeptTensors(ctx, attempt, download, sizeBytes)
+	}
+	attempt.maxBodyBytes = sizeBytes
 	response, err := attempt.call(ctx, protocol.Request{
 		Operation: protocol.GetArtifact, Digest: &task.opening.Model, HasKeptTensors: base != nil,
 		Study: task.opening.GetStudyID(),
@@ -58,32 +68,72 @@ func (task *Task) downloadModel(ctx context.Context, attempt *attempt, base []by
 	err = task.SetModel(model)
 	if err != nil {
 		// A proposal may have replaced the kept tensors, so only a wrong whole file is the gateway's failure.
-		return task.downloadModel(ctx, attempt, nil)
+		download.discardPartial(base)
+		return task.downloadModel(ctx, attempt, download, nil)
 	}
 	return model, nil
 }
 
-// downloadArtifact returns the verified file with digest, or nil if that is zero. The client keeps the latest one.
+// downloadKeptTensors is downloadModel without a base. It continues the ranges of an earlier round's model, whose kept
+// tensors are the same, and then replaces the averaged ones.
+func (task *Task) downloadKeptTensors(
+	ctx context.Context, attempt *attempt, download *remoteDownload, sizeBytes int,
+) ([]byte, error) {
+	expected := artifactRequest{digest: task.opening.Model, sizeBytes: sizeBytes, acceptsEarlierModel: true}
+	partial, err := download.fetchRanges(ctx, attempt, expected)
+	if err != nil {
+		return nil, err
+	}
+	if partial.digest != expected.digest && task.opening.Manifest.IsCanonical(partial.content) {
+		return task.downloadModel(ctx, attempt, download, partial.content)
+	}
+	file, err := download.verifyArtifact(attempt, partial, expected.digest)
+	if err != nil && (errors.Is(err, errMixedSources) || partial.digest != expected.digest) {
+		return task.downloadKeptTensors(ctx, attempt, download, sizeBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	task.setVerifiedModel(file)
+	return file, nil
+}
+
+// downloadArtifact returns the verified file with digest, or nil if that is zero. The client keeps the latest one of
+// each name.
 func (task *Task) downloadArtifact(
 	ctx context.Context, name string, digest wire.Digest, sizeBytes int,
 ) ([]byte, error) {
 	if digest == (wire.Digest{}) {
 		return nil, nil
 	}
-	if cached := task.client.artifact.Load(); cached != nil && cached.digest == digest {
-		return cached.content, nil
+	if cached, isFound := task.client.artifacts.Load(name); isFound && cached.(*partialArtifact).digest == digest {
+		return cached.(*partialArtifact).content, nil
 	}
 	download := failover.NewDownload(time.Now(), &task.opening.Opening, task.client.hospital)
 	download.SetSize(sizeBytes)
-	remote := &remoteDownload{opening: &task.opening.Opening}
+	remote := task.resumeDownload(name)
 	content, err := runWithFailover(ctx, task.client, task.newDownloadOperation(name),
 		func(ctx context.Context, attempt *attempt) ([]byte, error) {
 			return remote.fetchArtifact(attempt.watchDownload(ctx, download), attempt, digest, sizeBytes, false)
 		})
 	if err == nil {
-		task.client.artifact.Store(&partialArtifact{digest: digest, content: content})
+		task.client.artifacts.Store(name, &partialArtifact{digest: digest, content: content})
+	} else {
+		task.client.interruptedDownloads.Store(name, remote)
 	}
 	return content, err
+}
+
+// resumeDownload returns a download with the progress of the last one of name, if that has failed.
+func (task *Task) resumeDownload(name string) *remoteDownload {
+	download := &remoteDownload{rangeBytes: protocol.MaxArtifactRangeBytes}
+	if interrupted, isFound := task.client.interruptedDownloads.LoadAndDelete(name); isFound {
+		download = interrupted.(*remoteDownload)
+		download.rangeBytes = initialRangeBytes
+		download.idleAttemptCount = 0
+	}
+	download.opening = &task.opening.Opening
+	return download
 }
 
 func (task *Task) newDownloadOperation(name string) operation {

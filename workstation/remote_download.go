@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core/artifact"
@@ -17,16 +18,22 @@ import (
 // maxStepAttemptCount attempts in a row without a byte suggest that the aggregate is lost, while the model may not be.
 const maxStepAttemptCount = 3
 
+// A download that the end of its round may interrupt starts with ranges of initialRangeBytes. Each further range takes
+// about rangeDuration, which is what an interruption loses.
+const initialRangeBytes, minRangeBytes, rangeDuration = 256 << 10, 16 << 10, 2 * time.Second
+
 var errMixedSources = errors.New("one of several gateways has sent wrong data")
 
-// remoteDownload gets a model from other hospitals, over the own hospital's link. Its attempts share their progress.
+// remoteDownload gets a file in ranges, above all a model from other hospitals over the own hospital's link. Its
+// attempts share their progress, and so do the calls of successive rounds.
 type remoteDownload struct {
 	opening *protocol.Opening
 
 	mutex sync.Mutex
-	// steps lead from base to the round's model. Without them, the model comes whole.
-	steps []protocol.ModelStep
-	base  []byte
+	// steps lead from base, which is nil while it is partial, to the round's model. Without them, that comes whole.
+	steps      []protocol.ModelStep
+	base       []byte
+	rangeBytes int
 	// partial is the incomplete artifact that the next attempt resumes, or nil.
 	partial *partialArtifact
 	// isExclusive keeps the data of different gateways apart, once one of them has sent wrong data.
@@ -34,7 +41,17 @@ type remoteDownload struct {
 	idleAttemptCount int
 }
 
+// artifactRequest describes the file of fetchRanges.
+type artifactRequest struct {
+	digest    wire.Digest
+	sizeBytes int
+	isPacked  bool
+	// acceptsEarlierModel continues a partial file of the same size with another digest.
+	acceptsEarlierModel bool
+}
+
 type partialArtifact struct {
+	// digest is that of the first range.
 	digest wire.Digest
 	// content grows to its capacity.
 	content []byte
@@ -44,10 +61,17 @@ type partialArtifact struct {
 
 // newRemoteDownload selects the steps from the client's last model, if their aggregates are less than it would get
 // otherwise. A server optimizer has none, because its state is larger than the model.
-func (task *Task) newRemoteDownload() *remoteDownload {
+func (task *Task) newRemoteDownload(name string) *remoteDownload {
 	opening := &task.opening.Opening
-	download := &remoteDownload{opening: opening}
+	download := task.resumeDownload(name)
+	var earlierDigest wire.Digest
+	earlierBase, partial := download.base, download.partial
+	if earlierBase != nil {
+		earlierDigest = download.steps[0].Base
+	}
+	download.setSteps(nil, nil)
 	remainingBytes := opening.Manifest.GetFileSize()
+	hasLargeKeptTensors := task.hasLargeKeptTensors(remainingBytes)
 	if task.findBaseModel() != nil {
 		remainingBytes = opening.Manifest.GetAveragedSize()
 	}
@@ -58,9 +82,14 @@ func (task *Task) newRemoteDownload() *remoteDownload {
 		if remainingBytes <= 0 || step.State != (wire.Digest{}) {
 			break
 		}
-		if base := task.client.findModel(step.Base); base != nil {
-			download.steps = opening.Steps[index:]
-			download.base = base
+		base := task.client.findModel(step.Base)
+		if step.Base == earlierDigest {
+			base = earlierBase
+		}
+		isBegun := partial != nil && partial.digest == step.Base && !hasLargeKeptTensors &&
+			cap(partial.content)-len(partial.content) < remainingBytes
+		if base != nil || isBegun {
+			download.setSteps(opening.Steps[index:], base)
 			break
 		}
 	}
@@ -73,10 +102,10 @@ func (task *Task) downloadRemoteModel(
 ) ([]byte, error) {
 	file, err := download.applySteps(ctx, attempt)
 	if file == nil && err == nil {
-		if base := task.findBaseModel(); base != nil {
-			return task.downloadModel(ctx, attempt, base)
-		}
 		sizeBytes := task.opening.Manifest.GetFileSize()
+		if task.hasLargeKeptTensors(sizeBytes) {
+			return task.downloadModel(ctx, attempt, download, task.findBaseModel())
+		}
 		file, err = download.fetchArtifact(ctx, attempt, task.opening.Model, sizeBytes, false)
 	}
 	if errors.Is(err, errMixedSources) {
@@ -99,6 +128,13 @@ func (download *remoteDownload) applySteps(ctx context.Context, attempt *attempt
 	}
 	download.mutex.Unlock()
 	manifest := &download.opening.Manifest
+	if len(steps) > 0 && base == nil {
+		var err error
+		if base, err = download.fetchArtifact(ctx, attempt, steps[0].Base, manifest.GetFileSize(), false); err != nil {
+			return nil, err
+		}
+		download.setSteps(steps, base)
+	}
 	for index, step := range steps {
 		sizeBytes := field.ElementSize * manifest.GetEncodedLength(step.Encoding)
 		aggregate, err := download.fetchArtifact(ctx, attempt, step.Aggregate, sizeBytes, true)
@@ -126,48 +162,92 @@ func (download *remoteDownload) setSteps(steps []protocol.ModelStep, base []byte
 	download.steps, download.base = steps, base
 }
 
-// fetchArtifact returns the verified artifact with digest. It asks only for the ranges that no attempt has received.
+// fetchArtifact returns the verified artifact with digest.
 func (download *remoteDownload) fetchArtifact(
 	ctx context.Context, attempt *attempt, digest wire.Digest, sizeBytes int, isPacked bool,
 ) ([]byte, error) {
+	expected := artifactRequest{digest: digest, sizeBytes: sizeBytes, isPacked: isPacked}
+	partial, err := download.fetchRanges(ctx, attempt, expected)
+	if err != nil {
+		return nil, err
+	}
+	return download.verifyArtifact(attempt, partial, digest)
+}
+
+// fetchRanges returns the complete file unverified. It asks only for the ranges that no attempt has received.
+func (download *remoteDownload) fetchRanges(
+	ctx context.Context, attempt *attempt, expected artifactRequest,
+) (*partialArtifact, error) {
 	download.mutex.Lock()
 	defer download.mutex.Unlock()
-	partial := download.partial
-	if partial == nil || partial.digest != digest || download.isExclusive && partial.source != attempt.target {
+	partial, sizeBytes := download.partial, expected.sizeBytes
+	if partial == nil || cap(partial.content) != sizeBytes ||
+		partial.digest != expected.digest && !expected.acceptsEarlierModel ||
+		download.isExclusive && partial.source != attempt.target {
 		// The capacity of at least 16 bytes aligns the content.
 		content := make([]byte, 0, max(sizeBytes, 16))[:0:sizeBytes]
-		partial = &partialArtifact{digest: digest, content: content, source: attempt.target}
+		partial = &partialArtifact{digest: expected.digest, content: content, source: attempt.target}
 		download.partial = partial
+		if expected.acceptsEarlierModel {
+			download.rangeBytes = initialRangeBytes
+		}
 	}
 	for len(partial.content) < sizeBytes {
 		start := len(partial.content)
-		end := min(start+protocol.MaxArtifactRangeBytes, sizeBytes)
+		end := min(start+download.rangeBytes, sizeBytes)
 		attempt.maxBodyBytes = artifact.GetMaxPieceSize(end - start)
 		download.mutex.Unlock()
+		askedAt := time.Now()
 		response, err := attempt.call(ctx, protocol.Request{
-			Operation: protocol.GetArtifact, Digest: &digest, Start: int64(start), End: int64(end), IsPacked: isPacked,
-			Study: download.opening.GetStudyID(),
+			Operation: protocol.GetArtifact, Digest: &expected.digest, Start: int64(start), End: int64(end),
+			IsPacked: expected.isPacked, Study: download.opening.GetStudyID(),
 		})
 		download.mutex.Lock()
 		if err == nil && len(partial.content) == start {
-			err = artifact.DecodePiece(partial.content[start:end], response.Body, isPacked)
+			err = artifact.DecodePiece(partial.content[start:end], response.Body, expected.isPacked)
 			if err == nil {
 				partial.content = partial.content[:end]
 				partial.isMixed = partial.isMixed || partial.source != attempt.target
 				download.idleAttemptCount = 0
+				download.adaptRangeSize(time.Since(askedAt))
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if download.partial == partial {
-		download.partial = nil
+	return partial, nil
+}
+
+// adaptRangeSize takes the time of the last range.
+func (download *remoteDownload) adaptRangeSize(elapsed time.Duration) {
+	if elapsed < rangeDuration/2 {
+		download.rangeBytes = min(2*download.rangeBytes, protocol.MaxArtifactRangeBytes)
+	} else if elapsed > rangeDuration {
+		download.rangeBytes = max(download.rangeBytes/2, minRangeBytes)
 	}
+}
+
+// verifyArtifact takes a result of fetchRanges, which no later call resumes.
+func (download *remoteDownload) verifyArtifact(
+	attempt *attempt, partial *partialArtifact, digest wire.Digest,
+) ([]byte, error) {
+	download.discardPartial(partial.content)
 	err := submission.VerifyContent("artifact", partial.content, digest)
 	if err != nil && (partial.isMixed || partial.source != attempt.target) {
+		download.mutex.Lock()
+		defer download.mutex.Unlock()
 		download.isExclusive = true
 		return nil, errMixedSources
 	}
 	return partial.content, err
+}
+
+// discardPartial drops the partial file if that is content, which is not empty.
+func (download *remoteDownload) discardPartial(content []byte) {
+	download.mutex.Lock()
+	defer download.mutex.Unlock()
+	if partial := download.partial; partial != nil && len(partial.content) > 0 && &partial.content[0] == &content[0] {
+		download.partial = nil
+	}
 }

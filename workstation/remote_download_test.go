@@ -7,9 +7,11 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tavora.example/fedledger/internal/client/failover"
 	"tavora.example/fedledger/internal/core/artifact"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -136,6 +138,43 @@ func TestRemoteDownloadResumesAtTheNextHospital(t *testing.T) {
 			first := fixture.listSpreadOrder(0, failover.DownloadSpread)[1]
 			fixture.setBehavior(restrictTo(breakOff, protocol.GetArtifact), first)
 			fixture.requireModel(t, nil, expectedStarts)
+		})
+	}
+}
+
+// The call of each round ends after 3 s, in which the link carries an eighth of the file.
+func TestDownloadOutlastsItsRound(t *testing.T) {
+	const roundTime, parameterCount = 3 * time.Second, 1 << 20
+	for name, download := range map[string]func(*Task, context.Context) ([]byte, error){
+		"model": (*Task).GetModel, "evaluated model": (*Task).GetEvaluatedModel, "trainer": (*Task).GetTrainerArchive,
+	} {
+		runSimulated(t, name, func(t *testing.T) {
+			fixture := newRemoteFixture(t, parameterCount)
+			opening := fixture.round.opening
+			opening.Terms = &membership.Terms{EvaluatedSizeBytes: len(fixture.next), Plan: membership.Plan{
+				Trainer: opening.Model, TrainerSizeBytes: len(fixture.next),
+				Query: &membership.Query{EvaluatedModel: opening.Model},
+			}}
+			serveSlowly := func(
+				ctx context.Context, request *protocol.Request, serve func() *protocol.Response,
+			) (*protocol.Response, error) {
+				select {
+				case <-time.After(8 * roundTime * time.Duration(request.End-request.Start) / (4 * parameterCount)):
+					return fixture.serveRange(ctx, request, serve)
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+			fixture.setBehavior(restrictTo(serveSlowly, protocol.GetArtifact), fixture.listOrder()[1:]...)
+			var file []byte
+			for roundCount := 0; file == nil && roundCount < 18; roundCount++ {
+				ctx, cancel := context.WithTimeout(t.Context(), roundTime)
+				file, _ = download(fixture.round.Task, ctx)
+				cancel()
+			}
+			if !bytes.Equal(file, fixture.next) {
+				t.Errorf("the file has %d bytes after 18 rounds, expected %d", len(file), len(fixture.next))
+			}
 		})
 	}
 }

@@ -166,22 +166,26 @@ func (round *Round) checkEligibility() error {
 }
 
 // GetModel returns the global model as a safetensors file, which the caller must not modify. It downloads the
-// model unless the client already holds it, and gets only what has changed if it holds that of an earlier round.
+// model unless the client already holds it, and gets only what has changed if it holds that of an earlier round. The
+// next call continues a download that ctx has ended, also in a later round.
 func (task *Task) GetModel(ctx context.Context) ([]byte, error) {
 	if model := task.getCachedModel(); model != nil {
 		return model, nil
 	}
 	options := task.newDownloadOperation("get the model")
 	download := failover.NewDownload(time.Now(), &task.opening.Opening, task.client.hospital)
-	remote := task.newRemoteDownload()
+	remote := task.newRemoteDownload(options.name)
 	model, err := runWithFailover(ctx, task.client, options,
 		func(ctx context.Context, attempt *attempt) ([]byte, error) {
 			ctx = attempt.watchDownload(ctx, download)
 			if attempt.isAtOwnGateway() {
-				return task.downloadModel(ctx, attempt, task.findBaseModel())
+				return task.downloadModel(ctx, attempt, remote, task.findBaseModel())
 			}
 			return task.downloadRemoteModel(ctx, attempt, remote)
 		})
+	if err != nil {
+		task.client.interruptedDownloads.Store(options.name, remote)
+	}
 	failure, isFinal := errors.AsType[*OutcomeError](err)
 	if isFinal && task.round != nil && task.round.hasMaskedUpdate() {
 		return nil, fmt.Errorf("round %d: validators refuse the model: %s", failure.Round, failure.Reason)

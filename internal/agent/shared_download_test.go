@@ -12,7 +12,6 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ratednet"
 )
 
@@ -132,10 +131,6 @@ func TestAgentsThatStartTogetherFinishTheirFirstDownload(t *testing.T) {
 		runInVirtualTime(t, func(t *testing.T) { requireNoError(t, checkFirstDownloads(t, 5*time.Second)) })
 	})
 	t.Run("simultaneous", func(t *testing.T) {
-		runInVirtualTime(t, func(t *testing.T) {
-			knownissue.ExpectFailure(t, "the end of a round discards a partial download", func() error {
-				return checkFirstDownloads(t, 0)
-			})
-		})
+		runInVirtualTime(t, func(t *testing.T) { requireNoError(t, checkFirstDownloads(t, 0)) })
 	})
 }
