@@ -59,6 +59,10 @@ func (source readerSource) IsCatchingUp() bool {
 	return light.describeUnreadiness() != "" && light.trust.conflict == nil && light.exclusion == nil
 }
 
+func (source readerSource) IsAnyValidatorConnected() bool {
+	return source.light.peers.IsAnyConnected(source.light.trust.verifier.GetCommittee().Keys)
+}
+
 func (source readerSource) GetStatus() *protocol.Status { return source.light.GetStatus() }
 
 func (source readerSource) GetPosition() (uint64, protocol.Phase) { return source.light.getPosition() }

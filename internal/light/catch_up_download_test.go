@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -26,6 +26,15 @@ func (test catchUpTest) restartBehindPartition() {
 	test.gateway.Stop()
 	test.RunFor(time.Second)
 	test.gateway.Start()
+}
+
+// passOnlyHeartbeats connects the gateway without letting it catch up. With no validator at all, a workstation leaves
+// for the lack of progress.
+func (test catchUpTest) passOnlyHeartbeats() {
+	test.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.To == test.gateway.Index && envelope.Message.Kind != wire.KindPeerStatus
+	}
+	test.RunFor(2 * peers.IdleInterval)
 }
 
 // requestModel returns the location of the response, which is nil while the request waits.
@@ -66,6 +75,7 @@ func TestGatewayThatCatchesUpHoldsOnlyItsOwnDownloads(t *testing.T) {
 
 func TestGatewayThatCannotCatchUpStopsHoldingDownloads(t *testing.T) {
 	runAtBothKindsOfGateway(t, func(t *testing.T, test catchUpTest) {
+		test.passOnlyHeartbeats()
 		held := test.requestModel(test.ownIndex)
 		test.RunFor(31 * time.Second)
 		later := test.requestModel(test.ownIndex)
@@ -84,11 +94,25 @@ func TestGatewayThatCatchesUpLateServesItsOwnDownloads(t *testing.T) {
 		test.RunFor(40 * time.Second)
 		test.Intercept = nil
 		test.WaitUntil("the gateway's readiness", func() bool { return test.gateway.Core.IsReady() && *held != nil })
-		knownissue.ExpectFailure(t, "a long catch-up repeats the model's download", func() error {
-			if refusal := (*held).Refusal; refusal != nil {
-				return refusal
-			}
-			return nil
-		})
+		if refusal := (*held).Refusal; refusal != nil {
+			t.Errorf("the response has the refusal %v, expected the model", refusal)
+		}
 	})
+}
+
+// The workstation's own download of an aggregate would take 9 s on its link of 1 Mbit/s.
+func TestDownloadIsHeldForAsLongAsItWouldTakeElsewhere(t *testing.T) {
+	cluster := nodetest.NewClusterOfSize(t, validatorCount, 1, 1_000_000)
+	cluster.Genesis.Membership.Hospitals[1].LinkMbitPerSecond = 1
+	cluster.RestartWithGenesisVersion(cluster.Genesis.Version)
+	test := catchUpTest{fixture: &fixture{Cluster: cluster}, gateway: cluster.Validators[1]}
+	test.restartBehindPartition()
+	test.passOnlyHeartbeats()
+	held := test.requestModel(1)
+	if test.RunFor(38 * time.Second); *held != nil {
+		t.Fatalf("the response is %+v after 38s, expected none", *held)
+	}
+	if test.RunFor(2 * time.Second); *held == nil || (*held).Refusal == nil {
+		t.Errorf("the response is %+v after 40s, expected a refusal", *held)
+	}
 }

@@ -89,6 +89,10 @@ func (source *logSource) IsCatchingUp() bool {
 	return !node.hasCaughtUp() && node.history.conflict == nil && !node.isOutsideCommittee()
 }
 
+func (source *logSource) IsAnyValidatorConnected() bool {
+	return source.node.peers.IsAnyConnected(source.node.access.peerKeys)
+}
+
 func (node *Node) isOutsideCommittee() bool {
 	return node.ledger.IsReady() && node.state.Committee.FindIndex(node.self) < 0
 }

@@ -22,3 +22,11 @@ func (table *Table) ListContactTimes(committee *identity.Committee, now time.Tim
 
 // GetSelf returns the key of this process.
 func (table *Table) GetSelf() identity.PublicKey { return table.self }
+
+// IsAnyConnected reports whether one of keys other than that of this process is connected.
+func (table *Table) IsAnyConnected(keys []identity.PublicKey) bool {
+	now := table.host.Now()
+	return slices.ContainsFunc(keys, func(key identity.PublicKey) bool {
+		return key != table.self && table.IsConnectedAt(key, now)
+	})
+}

@@ -16,10 +16,6 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 )
 
-// maxDownloadHold bounds how long a process that is catching up holds its workstations' downloads. One that never
-// catches up may still receive chunks, which would keep them from other hospitals in every round.
-const maxDownloadHold = 30 * time.Second
-
 // sleepInterval separates the attempts of a request that only the next round can answer, which find that the process is
 // no longer ready. Each workstation has such requests for each of its studies.
 const sleepInterval = 200 * time.Millisecond
@@ -42,8 +38,7 @@ type Manager struct {
 	wokenAccess *core.Access
 	// workstationRefusedAt is the time of the last RecordWaitingWorkstation.
 	workstationRefusedAt time.Time
-	// downloadHoldStart is the time of the first held download since the process last served the round, or zero.
-	downloadHoldStart time.Time
+	downloadHold         downloadHold
 }
 
 // NewManager takes functions that return the access of the round in progress, and the Source of a new request.
@@ -143,7 +138,7 @@ func (session *Session) advance() {
 	request.Source.PrepareAttempt()
 	refusal := request.findRefusal()
 	if refusal == nil && request.route.readiness == NeedsRoles {
-		session.manager.downloadHoldStart = time.Time{}
+		session.manager.downloadHold = downloadHold{}
 	}
 	switch {
 	case refusal != nil && session.manager.holdDownload(request):
@@ -155,19 +150,6 @@ func (session *Session) advance() {
 	default:
 		request.route.handleAtValidator(request.Source.(ValidatorSource))
 	}
-}
-
-// holdDownload reports whether request waits for the process to catch up, instead of being refused. Each workstation
-// would otherwise download the model over the hospital's link. It still leaves if the heartbeats state no progress.
-func (manager *Manager) holdDownload(request *Request) bool {
-	if request.Operation != protocol.GetArtifact || !request.IsFromOwnWorkstation() || !request.Source.IsCatchingUp() {
-		return false
-	}
-	now := manager.host.Now()
-	if manager.downloadHoldStart.IsZero() {
-		manager.downloadHoldStart = now
-	}
-	return now.Sub(manager.downloadHoldStart) < maxDownloadHold
 }
 
 // IsAnswering reports whether a worker builds the response to the pending request.

@@ -20,6 +20,8 @@ type Source interface {
 	IsRefusalDelayed() bool
 	// IsCatchingUp reports that the process lacks NeedsRoles, and has neither halted nor left the consortium.
 	IsCatchingUp() bool
+	// IsAnyValidatorConnected disregards the process itself.
+	IsAnyValidatorConnected() bool
 
 	// GetPosition returns the round and the phase that the process has reached, or zeros.
 	GetPosition() (uint64, protocol.Phase)
