@@ -35,6 +35,9 @@ type downloads struct {
 	requested []wire.Digest
 	waitStart time.Time
 	local     localSource
+	// heldModels and initialArtifacts belong to listBases.
+	heldModels       map[membership.StudyID]wire.Digest
+	initialArtifacts []wire.Digest
 	// isLocal is set while local is the only source.
 	isLocal bool
 }
@@ -42,7 +45,8 @@ type downloads struct {
 func newDownloads(light *Node) *downloads {
 	created := &downloads{
 		light: light, sources: sourceOrder{light: light}, requestTimes: map[studyArtifact]time.Time{},
-		local: localSource{light: light, server: artifact.NewServer(light.models.Cache)},
+		local:            localSource{light: light, server: artifact.NewServer(light.models.Cache)},
+		initialArtifacts: append(light.models.ListStored(), light.Genesis.Model),
 	}
 	created.Downloader = artifact.NewDownloader(artifact.Config{
 		Host: light.Host, TimeoutFactor: light.TimeoutFactor, Holder: light.models, Logger: light.Logger,
@@ -97,9 +101,12 @@ func (downloads *downloads) update(studies []*study, isComplete bool) {
 	// With a hung disk, the previous models cannot be read.
 	if len(light.models.readingSince) == 0 || !light.models.isDiskHung() {
 		for _, study := range studies {
-			lineage := artifact.Lineage{Manifest: &study.opening.Manifest, Steps: study.opening.Steps}
-			plan.Lineages = append(plan.Lineages, lineage)
+			plan.Lineages = append(plan.Lineages, study.getLineage())
 		}
+	}
+	downloads.local.server.Manifests = nil
+	for _, study := range studies {
+		downloads.local.server.Manifests = append(downloads.local.server.Manifests, &study.opening.Manifest)
 	}
 	plan.Sources = downloads.listSources(plan.Digests)
 	standby, _, hasPeer := downloads.local.findMemberPeer()
@@ -155,13 +162,14 @@ func (downloads *downloads) isStepAggregate(digest wire.Digest) bool {
 func (downloads *downloads) listRetained() (retained []wire.Digest) {
 	for _, study := range downloads.studies {
 		retained = append(append(retained, study.listInputs()...), study.opening.GetOptimizerState())
-		for _, step := range slices.Backward(study.opening.Steps) {
+		for _, step := range slices.Backward(downloads.ExtendSteps(study.getLineage())) {
 			if downloads.light.models.Has(step.Model) {
 				break
 			}
 			retained = append(retained, step.Base, step.BaseState, step.Aggregate)
 		}
 	}
+	retained = append(retained, downloads.listBases()...)
 	now, start := downloads.light.Host.Now(), len(retained)
 	for key, requestedAt := range downloads.requestTimes {
 		if now.Sub(requestedAt) > requestRetention {
@@ -173,6 +181,34 @@ func (downloads *downloads) listRetained() (retained []wire.Digest) {
 	// The order of the map must not count as a change.
 	slices.SortFunc(retained[start:], func(left, right wire.Digest) int { return bytes.Compare(left[:], right[:]) })
 	return retained
+}
+
+// listBases returns the last held model of each study, whose kept tensors spare their download. Until each study has
+// one, that may be any artifact that the process has started with.
+func (downloads *downloads) listBases() (bases []wire.Digest) {
+	models := downloads.light.models
+	heldModels := map[membership.StudyID]wire.Digest{}
+	for _, study := range downloads.studies {
+		id := study.Record.GetID()
+		held := downloads.heldModels[id]
+		for _, step := range study.opening.Steps {
+			if models.Has(step.Model) {
+				held = step.Model
+			}
+		}
+		if study.opening.IsPublic || models.Has(study.Model) {
+			held = study.Model
+		}
+		if held != (wire.Digest{}) || study.opening.IsPublic {
+			heldModels[id] = held
+			bases = append(bases, held)
+		}
+	}
+	downloads.heldModels = heldModels
+	if len(heldModels) == len(downloads.studies) {
+		downloads.initialArtifacts = nil
+	}
+	return append(bases, downloads.initialArtifacts...)
 }
 
 // listSources returns the local source alone while that is selected, because a second download would share its link.

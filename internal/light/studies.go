@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core"
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -35,6 +36,10 @@ func newStudy(opening *protocol.Opening) *study {
 		Study:   session.Study{Record: &opening.GetMembership().Study, Model: opening.Model, Task: opening.Task},
 		opening: opening,
 	}
+}
+
+func (study *study) getLineage() artifact.Lineage {
+	return artifact.Lineage{Study: study.Record.GetID(), Manifest: &study.opening.Manifest, Steps: study.opening.Steps}
 }
 
 // listInputs returns the artifacts that the study's workstations need before they train. An absent one is zero.

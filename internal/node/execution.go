@@ -36,6 +36,7 @@ func (node application) ExecuteBlock(block *protocol.FinalizedBlock) *identity.C
 	node.log.Append(frontier, entries)
 	node.Logger.Debug("block executed", "height", state.Height, "round", state.Domain.Round, "phase", state.Phase,
 		"has_result", next != nil, "digest", block.Digest)
+	node.snapshots.executedBytes += block.SizeBytes
 	node.recorder.RecordBlock()
 	node.recordActionOutcomes()
 	node.requestUpdate(0)

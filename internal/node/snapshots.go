@@ -10,8 +10,10 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// retainedBlockRounds is how many ended rounds keep their blocks. A validator further behind takes a snapshot.
-const retainedBlockRounds = 2
+// The last retainedBlockRounds ended rounds keep their blocks, and earlier ones until the blocks have
+// retainedSnapshotSizes times the snapshot's bytes. A link that can follow the ledger carries a snapshot in less time
+// than the ledger takes for as many bytes of blocks, so its validator still finds all blocks after that snapshot.
+const retainedBlockRounds, retainedSnapshotSizes = 2, 2
 
 // snapshotKey holds the first part of the snapshot, and snapshotTable each further one by its index.
 const snapshotTable = "node/v1/snapshot"
@@ -26,8 +28,16 @@ type snapshotStore struct {
 	*replica
 	// stored is the round of the stored snapshot, which catchup serves.
 	stored *round.Context
-	// storedHeights holds the heights of the last snapshots, down to which blocks are kept.
-	storedHeights []uint64
+	// positions holds those of the last snapshots, down to which blocks are kept.
+	positions []snapshotPosition
+	// executedBytes is the size of all blocks since the start of the process.
+	executedBytes int
+	hasPruned     bool
+}
+
+type snapshotPosition struct {
+	height        uint64
+	executedBytes int
 }
 
 // loadSnapshot returns the last stored snapshot, or that of the genesis file.
@@ -68,10 +78,21 @@ func (snapshots *snapshotStore) storeSnapshot() {
 		write = snapshots.Store.WriteSynced
 	}
 	write(batch)
-	snapshots.storedHeights = append(snapshots.storedHeights, snapshot.Height)
-	if len(snapshots.storedHeights) > retainedBlockRounds {
-		snapshots.ledger.Prune(snapshots.storedHeights[0])
-		snapshots.storedHeights = snapshots.storedHeights[1:]
+	snapshots.positions = append(snapshots.positions, snapshotPosition{snapshot.Height, snapshots.executedBytes})
+	snapshots.pruneBlocks()
+}
+
+// pruneBlocks deletes those of earlier processes at its first chance, because their size is unknown.
+func (snapshots *snapshotStore) pruneBlocks() {
+	retainedBytes := retainedSnapshotSizes * snapshots.stored.EncodedSnapshot.GetSizeBytes()
+	for len(snapshots.positions) > retainedBlockRounds {
+		oldest := snapshots.positions[0]
+		if snapshots.hasPruned && snapshots.executedBytes-oldest.executedBytes < retainedBytes {
+			return
+		}
+		snapshots.ledger.Prune(oldest.height)
+		snapshots.positions = snapshots.positions[1:]
+		snapshots.hasPruned = true
 	}
 }
 

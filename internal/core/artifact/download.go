@@ -1,7 +1,6 @@
 package artifact
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -39,21 +38,15 @@ type download struct {
 	deniedPassCount int
 }
 
-type pieceIndex struct {
-	sizeBytes int
-	hashes    []byte
-}
-
-func (index *pieceIndex) equals(other *pieceIndex) bool {
-	return other != nil && index.sizeBytes == other.sizeBytes && bytes.Equal(index.hashes, other.hashes)
-}
-
 // assembly collects the pieces of one index.
 type assembly struct {
 	*pieceIndex
 	// getContent allocates outside the event loop. A worker writes only the range of the piece that it checks.
 	getContent func() []byte
 	isReceived []bool
+	// No piece is requested while isNew is set or restoration is not nil.
+	isNew       bool
+	restoration *restoration
 	// receivedBytes of the artifact have traveled as packedBytes.
 	receivedBytes, packedBytes int
 	// hasher has the first hashedCount pieces. It belongs to a worker while isHashing.
@@ -74,7 +67,7 @@ func newDownload(digest wire.Digest, isPacked bool) *download {
 func (download *download) selectIndex(index *pieceIndex) {
 	download.assembly = &assembly{
 		pieceIndex: index, getContent: sync.OnceValue(func() []byte { return allocateAligned(index.sizeBytes) }),
-		isReceived: make([]bool, countPieces(index.sizeBytes)), hasher: sha256.New(),
+		isReceived: make([]bool, index.countPieces()), hasher: sha256.New(), isNew: true,
 	}
 }
 
@@ -146,7 +139,7 @@ func (download *download) listItems(plan *Plan, pieceCount int) (items []transfe
 		}
 		items = append(items, item)
 	}
-	if assembly == nil {
+	if assembly == nil || assembly.isRestoring() {
 		return items
 	}
 	var numbers []int
@@ -196,6 +189,10 @@ func (download *download) endPass(plan *Plan) (isChanged bool) {
 		voteCount := download.countVotes(assembly.pieceIndex)
 		if voteCount < plan.Threshold && voteCount < len(download.votes) {
 			download.abandonIndex()
+		} else if len(download.isRejected) >= plan.Threshold {
+			// An honest source has another index by now, because it no longer knows which tensors are kept.
+			clear(download.votes)
+			download.assembly = nil
 		}
 	}
 	if best, _ := download.findBestIndex(plan.Sources); best != nil && download.assembly == nil {
@@ -230,12 +227,28 @@ func (download *download) beginPass() {
 
 // checkPiece stores a valid piece. It runs outside the event loop.
 func (assembly *assembly) checkPiece(request Request, piece []byte) error {
-	hash := hashPiece(piece)
-	if !bytes.HasPrefix(assembly.hashes[request.Number*len(hash):], hash[:]) {
+	if hashPiece(piece) != assembly.getHash(request.Number) {
 		return fmt.Errorf("piece %d of artifact %v does not match the index", request.Number, request.Digest)
 	}
-	start, end := getPieceRange(assembly.sizeBytes, request.Number)
-	return DecodePiece(assembly.getContent()[start:end], piece, request.IsPacked)
+	return assembly.placePiece(assembly.getContent(), request.Number, piece, request.IsPacked)
+}
+
+// sharesKeptTensors takes nil on either side.
+func (assembly *assembly) sharesKeptTensors(other *assembly) bool {
+	return assembly != nil && other != nil && assembly.runs != nil && assembly.getHash(0) == other.getHash(0)
+}
+
+func (assembly *assembly) isRestoring() bool { return assembly.isNew || assembly.restoration != nil }
+
+// countContiguousBytes returns the length of the artifact's start that the first pieceCount pieces cover.
+func (assembly *assembly) countContiguousBytes(pieceCount int) int {
+	switch {
+	case pieceCount == len(assembly.isReceived):
+		return assembly.sizeBytes
+	case assembly.runs != nil:
+		return 0
+	}
+	return pieceCount * getPieceSize(assembly.sizeBytes)
 }
 
 // countContiguousPieces returns the number of the first missing piece.

@@ -23,6 +23,8 @@ const (
 	maxLagPieceCount = 3 * windowSize
 	// maxBegunCount bounds the incomplete artifacts in memory, beside the most urgent one.
 	maxBegunCount = 1
+	// maxStoredArtifactCount, times the size of the largest artifact, bounds the PieceStore.
+	maxStoredArtifactCount = maxBegunCount + 1
 	// retryInterval spaces the requests for artifacts that no source has.
 	retryInterval = 500 * time.Millisecond
 )
@@ -35,6 +37,7 @@ type Holder interface {
 	ReadCopy(digest wire.Digest, use func(data []byte))
 	Write(digest wire.Digest, data []byte, done func())
 	WriteAggregate(digest wire.Digest, data []byte, done func())
+	getCache() *Cache
 }
 
 // Config holds the dependencies of a Downloader.
@@ -71,14 +74,19 @@ type Downloader struct {
 	plan    Plan
 	// downloads has an element for each artifact that the plan needs from a peer.
 	downloads map[wire.Digest]*download
-	// needed lists those of the last Update, most urgent first.
-	needed []*download
+	// needed lists those of the last Update, most urgent first, and current is the one that had the window, or nil.
+	needed  []*download
+	current *download
 	// application is the step whose inputs are being gathered or applied, or nil.
 	application *application
 	// failedSteps holds the aggregates that have led to another model.
 	failedSteps map[wire.Digest]bool
 	// fileSizes holds the size of a model of each manifest that the plan has needed.
 	fileSizes map[*model.Manifest]int
+	histories map[membership.StudyID]*stepHistory
+	pieces    *PieceStore
+	// overdueRestoration is the last one that has timed out, or nil.
+	overdueRestoration *restoration
 	// lastSource has supplied the last artifact of one piece, so it is asked first for the next.
 	lastSource identity.PublicKey
 	// progressAt is when a source last delivered, or stated that the artifact is arriving at it.
@@ -94,6 +102,8 @@ func NewDownloader(config Config) *Downloader {
 	return &Downloader{
 		Config: config, fetcher: transfer.NewFetcher(inbox), downloads: map[wire.Digest]*download{},
 		failedSteps: map[wire.Digest]bool{}, fileSizes: map[*model.Manifest]int{},
+		histories: map[membership.StudyID]*stepHistory{},
+		pieces:    NewPieceStore(config.Holder.getCache(), pieceDirectory),
 	}
 }
 
@@ -117,17 +127,25 @@ func (downloader *Downloader) Update(plan Plan) {
 	if index := slices.Index(plan.Sources, downloader.lastSource); index > 0 {
 		plan.Sources = slices.Concat(plan.Sources[index:index+1], plan.Sources[:index], plan.Sources[index+1:])
 	}
+	plan.Lineages = downloader.extendLineages(plan.Lineages)
 	downloader.plan = plan
 	downloader.expireFinished()
 	needed := downloader.listDownloads()
 	downloader.needed = needed
+	for _, download := range needed {
+		downloader.updateRestoration(download)
+	}
+	downloader.pieces.expirePieces(needed)
+	downloader.pieces.UpdateDisk()
 	if len(needed) == 0 {
+		downloader.current = nil
 		downloader.fetcher.Update()
 		return
 	}
 	// An artifact that no peer has can stay missing for good. Each pass over all peers therefore moves it behind the
 	// other artifacts, and the passes are spaced.
 	current := slices.MinFunc(needed, func(left, right *download) int { return left.passCount - right.passCount })
+	downloader.current = current
 	now := downloader.Host.Now()
 	if current.isPassEnded && !now.Before(downloader.retryAt) {
 		current.beginPass()
@@ -141,8 +159,8 @@ func (downloader *Downloader) Update(plan Plan) {
 		if other == current || other.assembly == nil && !downloader.fetcher.IsReceiving(other.request) {
 			continue
 		}
-		begunCount++
-		if begunCount <= maxBegunCount {
+		if begunCount < maxBegunCount && !current.assembly.sharesKeptTensors(other.assembly) {
+			begunCount++
 			items = append(items, other.listItems(&plan, 1)...)
 		} else {
 			other.assembly = nil
@@ -204,7 +222,8 @@ func (downloader *Downloader) updatePass(current *download, items []transfer.Ite
 	}
 	// The fetcher asks silent sources in turn without end, so it always awaits one of them.
 	sourceCount := len(downloader.plan.Sources)
-	isDelivering := len(items) == 0 || len(current.checking) > 0 || isAwaiting && current.sentCount <= sourceCount
+	isDelivering := len(items) == 0 || len(current.checking) > 0 || isAwaiting && current.sentCount <= sourceCount ||
+		current.assembly != nil && current.assembly.isRestoring()
 	if !isDelivering && sourceCount > 0 && current.endPass(&downloader.plan) {
 		downloader.RequestUpdate(0)
 	}
@@ -233,17 +252,15 @@ func (downloader *Downloader) HandleAnswer(from identity.PublicKey, answer *Answ
 	case request.Number == IndexNumber && countPieces(answer.SizeBytes) == 1:
 		downloader.checkOnlyPiece(download, from, answer.SizeBytes, body)
 	case request.Number == IndexNumber:
-		downloader.handleIndex(download, from, &pieceIndex{answer.SizeBytes, body})
-	case assembly == nil || request.Number < 0 || request.Number >= len(assembly.isReceived):
+		downloader.handleIndex(download, from, answer, body)
+	case assembly == nil || assembly.isRestoring() || request.Number < 0 || request.Number >= len(assembly.isReceived):
 	case !assembly.isReceived[request.Number] && !download.isChecking(request.Number):
 		downloader.checkAnswer(download, from, request.Number, func() error {
 			return assembly.checkPiece(request, body)
 		}, func() {
-			start, end := getPieceRange(assembly.sizeBytes, request.Number)
-			assembly.isReceived[request.Number] = true
-			assembly.receivedBytes += end - start
-			assembly.packedBytes += len(body)
-			downloader.receivedBytes += len(body)
+			downloader.recordPiece(assembly, request.Number, len(body))
+			downloader.pieces.AddPiece(request.Digest, assembly.getHash(request.Number), body,
+				maxStoredArtifactCount*downloader.plan.MaxSizeBytes)
 			downloader.hashPieces(download)
 		})
 	}
@@ -254,10 +271,19 @@ func (downloader *Downloader) rejectSource(download *download, from identity.Pub
 	downloader.ReportRejection(from, cause)
 }
 
-func (downloader *Downloader) handleIndex(download *download, from identity.PublicKey, index *pieceIndex) {
-	if expected := countPieces(index.sizeBytes) * len(wire.Digest{}); len(index.hashes) != expected {
-		downloader.rejectSource(download, from,
-			fmt.Errorf("an index has %d bytes, expected %d", len(index.hashes), expected))
+// recordPiece takes a verified piece that travels as packedBytes.
+func (downloader *Downloader) recordPiece(assembly *assembly, number, packedBytes int) {
+	_, sizeBytes := assembly.listRanges(number)
+	assembly.isReceived[number] = true
+	assembly.receivedBytes += sizeBytes
+	assembly.packedBytes += packedBytes
+	downloader.receivedBytes += packedBytes
+}
+
+func (downloader *Downloader) handleIndex(download *download, from identity.PublicKey, answer *Answer, body []byte) {
+	index, err := decodeIndex(answer, body)
+	if err != nil {
+		downloader.rejectSource(download, from, err)
 		return
 	}
 	if download.votes[from] != nil || download.isRejected[from] {
@@ -333,8 +359,7 @@ func (downloader *Downloader) hashPieces(download *download) {
 		return
 	}
 	endCount := assembly.countContiguousPieces()
-	start, _ := getPieceRange(assembly.sizeBytes, assembly.hashedCount)
-	_, end := getPieceRange(assembly.sizeBytes, endCount-1)
+	start, end := assembly.countContiguousBytes(assembly.hashedCount), assembly.countContiguousBytes(endCount)
 	assembly.isHashing = true
 	downloader.Host.Go(func() func() {
 		assembly.hasher.Write(assembly.getContent()[start:end])
@@ -346,6 +371,7 @@ func (downloader *Downloader) hashPieces(download *download) {
 				return
 			}
 			downloader.RequestUpdate(0)
+			downloader.pieces.deleteIndex(assembly.pieceIndex)
 			err := checkDigest(end, wire.Digest(assembly.hasher.Sum(nil)), download.request.Digest)
 			if err == nil {
 				downloader.recordFinished(download, assembly)

@@ -140,6 +140,8 @@ type storedFile struct {
 	// name and keptName are those of the blobs. The data of the former starts at dataStart.
 	name, keptName string
 	dataStart      int
+	// starts holds the offset of each extent in the artifact, and then its size.
+	starts []int
 	// verified holds the content of the blobs after load. Without it, reads go to the disk and verify nothing.
 	verified map[string][]byte
 }
@@ -191,18 +193,19 @@ func (file *storedFile) readLayout(digest wire.Digest) *storedFile {
 	}
 	file.layout = *decoded
 	file.dataStart = prefixBytes + layoutBytes
+	file.starts = make([]int, len(file.Extents)+1)
+	for index, part := range file.Extents {
+		file.starts[index+1] = file.starts[index] + int(part.SizeBytes)
+	}
 	return file
 }
 
-// getSize needs the result of loadFile.
-func (file *storedFile) getSize() (sizeBytes int) {
+// getSize needs the result of loadFile, unless the blob has the compact form.
+func (file *storedFile) getSize() int {
 	if file.Extents == nil {
 		return len(file.verified[file.name])
 	}
-	for _, part := range file.Extents {
-		sizeBytes += int(part.SizeBytes)
-	}
-	return sizeBytes
+	return file.starts[len(file.Extents)]
 }
 
 // readExtent reads from start to end of the stored bytes of part.
@@ -218,13 +221,13 @@ func (file *storedFile) readRange(start, end int) []byte {
 	if file.Extents == nil {
 		return file.readBlob(file.name, start, end-start)
 	}
-	starts := make([]int, len(file.Extents)+1)
-	for index, part := range file.Extents {
-		starts[index+1] = starts[index] + int(part.SizeBytes)
-	}
+	starts := file.starts
+	afterFirst, _ := slices.BinarySearch(starts, start+1)
+	endIndex, _ := slices.BinarySearch(starts[:len(file.Extents)], end)
 	content := allocateAligned(end - start)
 	var filledBytes atomic.Int64
-	parallel.ForEach(len(file.Extents), func(index int) {
+	parallel.ForEach(max(endIndex-afterFirst+1, 0), func(index int) {
+		index += afterFirst - 1
 		first := max(start, starts[index])
 		if last := min(end, starts[index+1]); first < last {
 			target := content[first-start : last-start]
@@ -256,16 +259,12 @@ func (file *storedFile) copyExtent(target []byte, part extent, offset int) (byte
 	return copy(target, decoded[offset:])
 }
 
-// readPiece returns the piece with number, in the form in which it travels, of an artifact of sizeBytes.
-func (file *storedFile) readPiece(sizeBytes, number int, isPacked bool) []byte {
-	start, end := getPieceRange(sizeBytes, number)
-	if isPacked && file.hasPackedPieces(sizeBytes) {
+// readPiece returns the piece of index with number, in the form in which it travels.
+func (file *storedFile) readPiece(index *pieceIndex, number int, isPacked bool) []byte {
+	if isPacked && file.hasPackedPieces(index.sizeBytes) {
 		return file.readExtent(file.Extents[number], 0, int(file.Extents[number].StoredBytes))
 	}
-	if content := file.readRange(start, end); content != nil {
-		return EncodePiece(content, isPacked)
-	}
-	return nil
+	return index.buildPiece(number, isPacked, file.readRange)
 }
 
 func (file *storedFile) hasPackedPieces(sizeBytes int) bool {

@@ -100,7 +100,7 @@ func (fixture *storeFixture) requireContent(t *testing.T, expected []byte) {
 	fixture.RunFor(time.Second)
 	for _, isPacked := range []bool{false, true} {
 		start, end := getPieceRange(len(expected), 1)
-		actual := openFile(fixture.disk, digest).readPiece(len(expected), 1, isPacked)
+		actual := openFile(fixture.disk, digest).readPiece(newPieceIndex(len(expected), nil), 1, isPacked)
 		compare(EncodePiece(expected[start:end], isPacked))(actual)
 	}
 }

@@ -40,6 +40,8 @@ type Answer struct {
 	Request Request
 	// SizeBytes is that of the whole artifact.
 	SizeBytes int
+	// RunCount is the number of ranges of kept and other tensors that precede the hashes of an index.
+	RunCount int
 	// A denial states that the ledger does not retain the artifact, or that the sender is about to have it.
 	IsUnknown, IsArriving bool
 }

@@ -1,10 +1,11 @@
 package artifact
 
 import (
-	"bytes"
 	"maps"
+	"slices"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/parallel"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -14,6 +15,8 @@ import (
 type Server struct {
 	// Downloads, if not nil, supplies the pieces of artifacts that the cache lacks.
 	Downloads *Downloader
+	// Manifests identify the kept tensors of models that are stored whole, beside those of the cache.
+	Manifests []*model.Manifest
 
 	cache *Cache
 	// latest holds the last request of each peer for which an answer is being built. A peer awaits only that one.
@@ -23,10 +26,9 @@ type Server struct {
 }
 
 type servedIndex struct {
-	file      *storedFile
-	sizeBytes int
-	// hashes is nil while the index is being built, and waiting then holds those who need it.
-	hashes  []byte
+	file *storedFile
+	// pieceIndex is nil while it is being built, and waiting then holds those who need it.
+	*pieceIndex
 	waiting []func()
 }
 
@@ -42,15 +44,18 @@ func (server *Server) Serve(from identity.PublicKey, request Request) {
 	if isRunning {
 		return
 	}
-	server.buildAnswer(request, func(sizeBytes int, body []byte) {
+	server.buildAnswer(request, func(index *pieceIndex, body []byte) {
 		latest := server.latest[from]
 		delete(server.latest, from)
 		if latest != request {
 			server.Serve(from, latest)
 			return
 		}
-		answer := Answer{Request: request, SizeBytes: sizeBytes}
-		if body == nil && server.Downloads != nil {
+		answer := Answer{Request: request}
+		if body != nil {
+			answer.SizeBytes = index.sizeBytes
+			answer.RunCount = len(index.runs)
+		} else if server.Downloads != nil {
 			answer.IsArriving = server.Downloads.isArriving(request.Digest)
 			answer.IsUnknown = !answer.IsArriving
 		}
@@ -67,13 +72,13 @@ func (request Request) getIndexRequest() Request {
 // countScannedBytes returns the size of a piece that is not stored in the requested form.
 func (server *Server) countScannedBytes(request Request) int {
 	index := server.indexes[request.getIndexRequest()]
-	if index == nil || index.hashes == nil || request.IsPacked == index.file.hasPackedPieces(index.sizeBytes) {
+	if index == nil || index.pieceIndex == nil || request.IsPacked == index.file.hasPackedPieces(index.sizeBytes) {
 		return 0
 	}
 	return min(getPieceSize(index.sizeBytes), index.sizeBytes)
 }
 
-func (server *Server) buildAnswer(request Request, send func(sizeBytes int, body []byte)) {
+func (server *Server) buildAnswer(request Request, send func(index *pieceIndex, body []byte)) {
 	cache := server.cache
 	key := request.getIndexRequest()
 	if assembly := server.Downloads.findAssembly(key); assembly != nil {
@@ -85,23 +90,23 @@ func (server *Server) buildAnswer(request Request, send func(sizeBytes int, body
 		index = server.buildIndex(key)
 	}
 	switch {
-	case index != nil && index.hashes == nil:
+	case index != nil && index.pieceIndex == nil:
 		index.waiting = append(index.waiting, func() { server.buildAnswer(request, send) })
-	case !cache.Has(request.Digest) || request.Number < IndexNumber || request.Number >= countPieces(index.sizeBytes):
-		send(0, nil)
-	case request.Number == IndexNumber && countPieces(index.sizeBytes) > 1:
-		send(index.sizeBytes, index.hashes)
+	case !cache.Has(request.Digest) || request.Number < IndexNumber || request.Number >= index.countPieces():
+		send(nil, nil)
+	case request.Number == IndexNumber && index.countPieces() > 1:
+		send(index.pieceIndex, index.encodeIndex())
 	default:
 		cache.host.Go(func() func() {
 			number := max(request.Number, 0)
-			piece := index.file.readPiece(index.sizeBytes, number, request.IsPacked)
-			if hash := hashPiece(piece); bytes.HasPrefix(index.hashes[number*len(hash):], hash[:]) {
-				return func() { send(index.sizeBytes, piece) }
+			piece := index.file.readPiece(index.pieceIndex, number, request.IsPacked)
+			if hashPiece(piece) == index.getHash(number) {
+				return func() { send(index.pieceIndex, piece) }
 			}
 			return func() {
 				// The next index verifies the blob's checksum, and so makes the validator replace a damaged one.
 				delete(server.indexes, key)
-				send(0, nil)
+				send(nil, nil)
 			}
 		})
 	}
@@ -112,18 +117,17 @@ func (server *Server) buildIndex(key Request) *servedIndex {
 	maps.DeleteFunc(server.indexes, func(other Request, _ *servedIndex) bool { return !cache.Has(other.Digest) })
 	index := &servedIndex{}
 	server.indexes[key] = index
+	manifests := slices.Concat(cache.Manifests, server.Manifests)
 	cache.host.Go(func() func() {
 		file := loadFile(cache.store, key.Digest)
-		var sizeBytes int
-		var hashes []byte
+		var built *pieceIndex
 		if file != nil {
-			sizeBytes = file.getSize()
-			hashes = file.hashPieces(sizeBytes, key.IsPacked)
+			built = file.hashPieces(key.IsPacked, manifests)
 			file.verified = nil
 		}
 		return func() {
 			waiting := index.waiting
-			*index = servedIndex{file: file, sizeBytes: sizeBytes, hashes: hashes}
+			*index = servedIndex{file: file, pieceIndex: built}
 			if file == nil {
 				delete(server.indexes, key)
 				cache.forgetArtifact(key.Digest)
@@ -136,11 +140,16 @@ func (server *Server) buildIndex(key Request) *servedIndex {
 	return index
 }
 
-func (file *storedFile) hashPieces(sizeBytes int, isPacked bool) []byte {
-	hashes := make([]byte, countPieces(sizeBytes)*digestBytes)
-	parallel.ForEach(countPieces(sizeBytes), func(number int) {
-		hash := hashPiece(file.readPiece(sizeBytes, number, isPacked))
-		copy(hashes[number*digestBytes:], hash[:])
+func (file *storedFile) hashPieces(isPacked bool, manifests []*model.Manifest) *pieceIndex {
+	var runs []uint32
+	if !isPacked {
+		runs = file.listRuns(manifests)
+	}
+	index := newPieceIndex(file.getSize(), runs)
+	index.hashes = make([]byte, index.countPieces()*digestBytes)
+	parallel.ForEach(index.countPieces(), func(number int) {
+		hash := hashPiece(file.readPiece(index, number, isPacked))
+		copy(index.hashes[number*digestBytes:], hash[:])
 	})
-	return hashes
+	return index
 }

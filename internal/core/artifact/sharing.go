@@ -58,18 +58,19 @@ func (downloader *Downloader) isArriving(digest wire.Digest) bool {
 }
 
 // answerFromAssembly is buildAnswer for an artifact that is still in memory.
-func (server *Server) answerFromAssembly(assembly *assembly, request Request, send func(sizeBytes int, body []byte)) {
+func (server *Server) answerFromAssembly(assembly *assembly, request Request, send func(*pieceIndex, []byte)) {
 	number := max(request.Number, 0)
 	switch {
 	case request.Number == IndexNumber && len(assembly.isReceived) > 1:
-		send(assembly.sizeBytes, assembly.hashes)
+		send(assembly.pieceIndex, assembly.encodeIndex())
 	case number >= len(assembly.isReceived) || !assembly.isReceived[number]:
-		send(0, nil)
+		send(nil, nil)
 	default:
 		server.cache.host.Go(func() func() {
-			start, end := getPieceRange(assembly.sizeBytes, number)
-			piece := EncodePiece(assembly.getContent()[start:end], request.IsPacked)
-			return func() { send(assembly.sizeBytes, piece) }
+			piece := assembly.buildPiece(number, request.IsPacked, func(start, end int) []byte {
+				return assembly.getContent()[start:end]
+			})
+			return func() { send(assembly.pieceIndex, piece) }
 		})
 	}
 }

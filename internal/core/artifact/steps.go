@@ -4,13 +4,19 @@ import (
 	"maps"
 	"slices"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
+// maxUntriedCount bounds the downloads of a plan for which some source has yet to be asked, and so the work of an
+// update while thousands of retained artifacts are missing.
+const maxUntriedCount = 2 * maxHistoryStepCount
+
 // Lineage holds the steps that lead to the current model of one study, whose rules are Manifest.
 type Lineage struct {
+	Study    membership.StudyID
 	Manifest *model.Manifest
 	Steps    []protocol.ModelStep
 }
@@ -47,9 +53,20 @@ func (downloader *Downloader) planSteps() (digests []wire.Digest) {
 		return !slices.ContainsFunc(plan.Lineages, func(lineage Lineage) bool { return lineage.Manifest == manifest })
 	})
 	var first route
+	untriedCount := 0
 	for _, digest := range plan.Digests {
+		// The owner computes a model from its base, so the download of that keeps the model's position.
+		if slices.Contains(plan.Computed, digest) {
+			digest = plan.findBase(digest)
+		}
 		if downloader.isExpected(digest) {
 			continue
+		}
+		if download := downloader.downloads[digest]; download == nil || download.passCount == 0 {
+			untriedCount++
+		}
+		if untriedCount > maxUntriedCount {
+			break
 		}
 		best := downloader.selectRoute(digest)
 		digests = append(digests, best.downloads...)
@@ -65,7 +82,10 @@ func (downloader *Downloader) selectRoute(digest wire.Digest) route {
 	for _, lineage := range downloader.plan.Lineages {
 		for index, step := range slices.Backward(lineage.Steps) {
 			if digest == step.Model || digest == step.State {
-				return downloader.findRoute(lineage, index, digest == step.Model, digest == step.State)
+				// Without the optimizer's state no aggregate is of use, and each round would replace the whole model.
+				needsState := digest == step.State ||
+					downloader.histories[lineage.Study].missedCount >= maxMissedModelCount
+				return downloader.findRoute(lineage, index, digest == step.Model, needsState)
 			}
 		}
 	}
@@ -76,6 +96,18 @@ func (plan *Plan) hasStep(isMatch func(protocol.ModelStep) bool) bool {
 	return slices.ContainsFunc(plan.Lineages, func(lineage Lineage) bool {
 		return slices.ContainsFunc(lineage.Steps, isMatch)
 	})
+}
+
+// findBase returns that of the step to the model with digest, or zero.
+func (plan *Plan) findBase(digest wire.Digest) (base wire.Digest) {
+	for _, lineage := range plan.Lineages {
+		for _, step := range lineage.Steps {
+			if step.Model == digest {
+				base = step.Base
+			}
+		}
+	}
+	return base
 }
 
 func (plan *Plan) isInSteps(digest wire.Digest) bool {
@@ -141,10 +173,18 @@ func (downloader *Downloader) routeDownload(digest wire.Digest, sizeBytes int) r
 	if downloader.isExpected(digest) {
 		return route{}
 	}
-	if download := downloader.downloads[digest]; download != nil {
-		if assembly := download.assembly; assembly != nil {
-			sizeBytes -= sizeBytes * (100 * assembly.receivedBytes / assembly.sizeBytes) / 100
-		}
+	download, transitBytes := downloader.downloads[digest], windowSize*getPieceSize(sizeBytes)
+	if download != nil && download.assembly != nil && !download.assembly.isRestoring() {
+		sizeBytes -= sizeBytes * (100_000 * download.assembly.receivedBytes / download.assembly.sizeBytes) / 100_000
+	} else {
+		sizeBytes -= downloader.pieces.artifactBytes[digest]
+	}
+	// Another route would cancel the pieces in transit, so none would arrive on a link that takes longer than a round.
+	if download != nil && (download == downloader.current || download.assembly != nil) {
+		sizeBytes -= transitBytes
+	}
+	sizeBytes = max(sizeBytes, 1)
+	if download != nil {
 		// Two routes to a lost artifact take turns.
 		sizeBytes += download.deniedPassCount * protocol.MaxModelStepCount * downloader.plan.MaxSizeBytes
 	}

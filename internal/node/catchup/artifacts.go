@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -27,8 +28,9 @@ func (service *Service) fetchArtifacts(computedDigests []wire.Digest) {
 	plan.Digests = slices.DeleteFunc(plan.Digests, service.Artifacts.Has)
 	if len(plan.Digests) > 0 {
 		for _, view := range state.Snapshot.ListStudies() {
-			manifest := &state.Membership.GetStudy(view.Membership.GetID()).Manifest
-			plan.Lineages = append(plan.Lineages, artifact.Lineage{Manifest: manifest, Steps: view.Steps})
+			id := view.Membership.GetID()
+			lineage := artifact.Lineage{Study: id, Manifest: &state.Membership.GetStudy(id).Manifest, Steps: view.Steps}
+			plan.Lineages = append(plan.Lineages, lineage)
 			for _, published := range view.Published {
 				plan.Aggregates = append(plan.Aggregates, published.Aggregate)
 			}
@@ -61,12 +63,23 @@ func (service *Service) MayPeerHoldArtifact(digest wire.Digest, holders []identi
 	})
 }
 
+// listProposedManifests lets a peer take the kept tensors of a proposed model from a model that it holds.
+func (service *Service) listProposedManifests() (manifests []*model.Manifest) {
+	for _, proposal := range service.GetState().Governance.ListOpenProposals() {
+		if proposal.Change.CarriesModel() {
+			manifests = append(manifests, proposal.Change.Manifest)
+		}
+	}
+	return manifests
+}
+
 // ServeArtifact answers a validator, or a light gateway. That gets only what a study of its hospital retains, and so
 // no model that is only proposed.
 func (service *Service) ServeArtifact(from identity.PublicKey, request artifact.Request, isRetained, isLight bool) {
 	digest := request.Digest
 	denial := artifact.Answer{Request: request, IsUnknown: !isRetained}
 	if service.Artifacts.Has(digest) && (!isLight || !denial.IsUnknown) {
+		service.artifactServer.Manifests = service.listProposedManifests()
 		service.artifactServer.Serve(from, request)
 		return
 	}

@@ -66,6 +66,7 @@ type Service struct {
 	height           uint64
 	heightAt         time.Time
 	isSnapshotNeeded bool
+	transfer         snapshotTransfer
 	// certifiedSnapshotBytes is the largest size that the round_open entry of an answer has stated, or 0.
 	certifiedSnapshotBytes int
 	// backfillHead is the head that the outstanding request for entries names.
@@ -120,6 +121,7 @@ func New(config Config) *Service {
 		snapshots:      newFetcher(config, wire.KindSnapshot),
 		entries:        newFetcher(config, wire.KindEntries),
 		artifactServer: artifact.NewServer(config.Artifacts),
+		transfer:       snapshotTransfer{parts: artifact.NewPieceStore(config.Artifacts, snapshotPartDirectory)},
 		heightAt:       config.Host.Now(),
 		served:         map[servedKey]*servedRequest{},
 		reported:       config.Certifier.GetVerifier(),
@@ -139,6 +141,7 @@ func (service *Service) Update(computedDigests []wire.Digest) {
 	snapshotItems := service.listSnapshotItems()
 	service.isSnapshotNeeded = len(snapshotItems) > 0
 	service.snapshots.Update(snapshotItems...)
+	service.updateSnapshotTransfer()
 	service.entries.Update(service.listEntryItems()...)
 	service.updateSegments()
 	service.fetchArtifacts(computedDigests)

@@ -1,20 +1,18 @@
 package catchup_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 
-// checkCatchUpOnSlowLink restarts a validator with 1 Mbit/s while rounds of about 1.3 s continue, and returns an error
-// unless it reaches the current round. Each snapshot has paddingBytes more.
-func checkCatchUpOnSlowLink(t *testing.T, paddingBytes int) error {
+// checkCatchUpOnSlowLink restarts a validator with 1 Mbit/s while rounds of about 1.3 s continue, which must reach the
+// current round with at most one snapshot. That has paddingBytes more. With needsSnapshot, no blocks precede it.
+func checkCatchUpOnSlowLink(t *testing.T, paddingBytes int, needsSnapshot bool) {
 	const linkBytesPerSecond, timeout = 125_000, 40 * time.Second
 	cluster := nodetest.NewCluster(t, 4, 2, func(settings *membership.Settings) {
 		settings.CheckInTimeout = membership.Duration(time.Second)
@@ -31,22 +29,18 @@ func checkCatchUpOnSlowLink(t *testing.T, paddingBytes int) error {
 	}
 	downlink := cluster.LimitDownlink(wire.KindSnapshot, linkBytesPerSecond, lagging)
 	lagging.Start()
-	for end := cluster.Elapsed + timeout; cluster.Elapsed < end; {
-		result := cluster.RunRound(active...)
-		if status := lagging.Node.GetStatus(); status.IsReady && status.Round >= result.Round {
-			return nil
-		}
+	if needsSnapshot {
+		dropBlocks(cluster, lagging)
 	}
-	return fmt.Errorf("the validator is in round %d after %v and %d bytes of snapshots, expected round %d",
-		lagging.Node.GetStatus().Round, timeout, downlink.TotalBytes, cluster.GetSnapshot().Domain.Round)
+	cluster.RequireNoError(runUntilCaughtUp(cluster, lagging, timeout))
+	if limit := paddingBytes + 50_000; downlink.TotalBytes > limit {
+		t.Errorf("the snapshots have %d bytes, expected at most %d", downlink.TotalBytes, limit)
+	}
 }
 
 func TestValidatorCatchesUpWithASnapshotThatTakesSeveralRounds(t *testing.T) {
 	t.Parallel()
-	if err := checkCatchUpOnSlowLink(t, 1); err != nil {
-		t.Fatalf("with a small snapshot: %v", err)
-	}
-	knownissue.ExpectFailure(t, "peers prune the blocks after a snapshot during its transfer", func() error {
-		return checkCatchUpOnSlowLink(t, 750_000)
-	})
+	checkCatchUpOnSlowLink(t, 1, false)
+	checkCatchUpOnSlowLink(t, 750_000, false)
+	checkCatchUpOnSlowLink(t, 750_000, true)
 }

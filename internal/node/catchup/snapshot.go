@@ -23,6 +23,9 @@ type SnapshotRequest struct {
 	// MaxSizeBytes is 0, or raises the limit round.MaxUnloggedSnapshotBytes. A larger snapshot is answered without its
 	// body, so that the sender learns the certified size.
 	MaxSizeBytes int `cbor:",omitempty"`
+	// IsPartial lets the answer omit the parts whose digests are concatenated in HeldDigests, and postpone others.
+	IsPartial   bool   `cbor:",omitempty"`
+	HeldDigests []byte `cbor:",omitempty"`
 }
 
 // SnapshotHeader is the header of wire.KindSnapshot, whose body is the encoded snapshot.
@@ -31,6 +34,8 @@ type SnapshotHeader struct {
 	Opening auditlog.Proof
 	Epochs  []auditlog.Proof
 	Prefix  *auditlog.Prefix
+	// PartDigests concatenates those of all parts if the body has an empty string in place of some.
+	PartDigests []byte `cbor:",omitempty"`
 }
 
 // GetMaxSnapshotBytes bounds the snapshots that the service sends and asks for.
@@ -52,6 +57,9 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 	if state.Height != service.height {
 		service.height, service.heightAt = state.Height, now
 	}
+	if now.Sub(service.heightAt) < service.transfer.blockTimeout && !service.isInEndedEpoch() {
+		return nil
+	}
 	minRound := service.getMinSnapshotRound()
 	isCandidate := func(status peers.Status) bool {
 		return status.Round >= minRound && status.Epoch >= service.reported.GetEpoch()
@@ -64,8 +72,13 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 		Round: minRound - 1, History: service.getLocalHistory().makeRequest(),
 		MaxSizeBytes: service.getRaisedLimit(),
 	}
+	service.addHeldDigests(&request)
 	message := wire.NewMessage(wire.KindSnapshotRequest, request)
 	sizeBytes := max(state.EncodedSnapshot.GetSizeBytes(), service.certifiedSnapshotBytes)
+	// The snapshot of the genesis file says nothing about the size of the current one.
+	if state.Domain.Round == 1 || service.transfer.receivedBytes > 0 {
+		sizeBytes = max(sizeBytes, 2*minAnswerBytes)
+	}
 	return []transfer.Item{service.newItem(&service.snapshots, wire.KindSnapshot, message, sizeBytes, isCandidate)}
 }
 
@@ -73,10 +86,14 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 // to ask, so the snapshot itself must be of that round or a later one.
 func (service *Service) getMinSnapshotRound() uint64 {
 	state := service.GetState()
-	if service.isStalled() || state.Domain.Epoch < service.Certifier.GetProvenEpoch() {
+	if service.isStalled() || service.isInEndedEpoch() {
 		return state.Domain.Round + 1
 	}
 	return state.Domain.Round + 2
+}
+
+func (service *Service) isInEndedEpoch() bool {
+	return service.GetState().Domain.Epoch < service.Certifier.GetProvenEpoch()
 }
 
 func (service *Service) isStalled() bool {
@@ -94,11 +111,11 @@ func (service *Service) serveSnapshot(from identity.PublicKey, message wire.Mess
 		opening := service.Log.RequireProof(context.GetOpeningIndex(), local.checkpoint)
 		history := local.answerRequest(request.History)
 		header := SnapshotHeader{Opening: *opening, Epochs: history.Epochs, Prefix: history.Prefix}
-		answer := wire.NewMessage(wire.KindSnapshot, header)
-		if context.EncodedSnapshot.GetSizeBytes() > max(round.MaxUnloggedSnapshotBytes, request.MaxSizeBytes) {
-			return &answer
+		var body []byte
+		if context.EncodedSnapshot.GetSizeBytes() <= max(round.MaxUnloggedSnapshotBytes, request.MaxSizeBytes) {
+			header.PartDigests, body = selectParts(context.EncodedSnapshot, request)
 		}
-		return new(answer.WithBody(context.EncodedSnapshot.Join()))
+		return new(wire.NewMessage(wire.KindSnapshot, header).WithBody(body))
 	})
 }
 
@@ -109,6 +126,7 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 	}
 	local := service.getLocalHistory()
 	certifiedBytes := service.certifiedSnapshotBytes
+	held := service.listHeldParts()
 	history := &History{Epochs: header.Epochs, Checkpoint: header.Opening.GetCheckpoint(), Prefix: header.Prefix}
 	service.checkAnswer(&service.snapshots, from, wire.KindSnapshot, func() (func(), error) {
 		result := local.compareHistory(history)
@@ -128,7 +146,14 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 				service.certifiedSnapshotBytes = max(service.certifiedSnapshotBytes, opening.SnapshotSizeBytes)
 			}, nil
 		}
-		snapshot, err := verifySnapshot(result.verifier, opening, body)
+		encoded, err := verifySnapshot(result.verifier, opening, header.PartDigests, body)
+		if err != nil {
+			return nil, err
+		}
+		if progress := held.completeParts(encoded); progress != nil {
+			return service.newPartsHandler(progress), nil
+		}
+		snapshot, err := round.DecodeSnapshotParts(encoded.Parts)
 		if err != nil {
 			return nil, err
 		}
@@ -139,15 +164,22 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 				current.reported == local.reported
 			if isUnchanged && !service.isHistoryAwaited() && snapshot.Domain.Round >= service.getMinSnapshotRound() {
 				service.InstallSnapshot(snapshot, result.verifier)
-			} else {
-				service.snapshots.cursor++
+				service.transfer.recordInstallation(service.Host.Now())
 			}
+			// A faulty peer could otherwise send one outdated snapshot after another.
+			service.snapshots.cursor++
 		}, nil
 	})
 }
 
-func verifySnapshot(verifier *auditlog.Verifier, opening *auditlog.RoundOpen, body []byte) (*round.Snapshot, error) {
+// verifySnapshot returns the certified digests, and the parts that body has. An omitted one is empty.
+func verifySnapshot(
+	verifier *auditlog.Verifier, opening *auditlog.RoundOpen, partDigests, body []byte,
+) (*round.EncodedSnapshot, error) {
 	encoded, err := round.SplitSnapshot(body)
+	if err == nil && partDigests != nil {
+		err = setOmittedDigests(encoded, partDigests)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -155,5 +187,5 @@ func verifySnapshot(verifier *auditlog.Verifier, opening *auditlog.RoundOpen, bo
 		return nil, fmt.Errorf("snapshot has digest %v in epoch %d, expected %v in epoch %d",
 			digest, opening.Epoch, opening.SnapshotDigest, verifier.GetEpoch())
 	}
-	return round.DecodeSnapshotParts(encoded.Parts)
+	return encoded, nil
 }
