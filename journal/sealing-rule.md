@@ -197,8 +197,8 @@ the quorum has not answered a second after most transfers ended. So validators t
 The simulator loses no packets, so it does not show whether the long tail goes too. On [60 machines](final-runs.md#slow-links), ingest took 5.3, 7.4 and 7.4 s:
 one to three hospitals still ended about 2 s after the others.
 
-Not built: sealing on every pause, and replacing that batch by a sibling when another update arrives. It would gain at most 0.75 s of the first row,
-and adds countersignatures and stored shards.
+Not built for these links: sealing on every pause, and replacing that batch by a sibling when another update arrives. It would gain at most 0.75 s of the first row,
+and adds countersignatures and stored shards. Longer batches are [now replaced](replacing-batches.md).
 
 ## Shards before the manifest
 

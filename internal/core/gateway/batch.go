@@ -32,7 +32,8 @@ type batch struct {
 	committedAt, progressAt time.Time
 	// firstSignedAt is zero before the first countersignature.
 	firstSignedAt time.Time
-	sealedAt      time.Time
+	// sentAt is set by recordSentTime.
+	sealedAt, sentAt time.Time
 	// hasUnresponsiveMember is set once a submission has failed to countersign a replacement.
 	hasUnresponsiveMember bool
 }
@@ -203,7 +204,7 @@ func (batch *batch) startAssembly() {
 		manifest.Countersignatures = append(manifest.Countersignatures, *countersignature)
 	}
 	reports := batch.listNormReports()
-	isRelayed := batch.draftDisperser == nil && sealer.Relays.IsUseful(sealer.deliverer)
+	isRelayed := batch.draftDisperser == nil && sealer.Relays.IsUseful()
 	sealer.runWork(func() func() {
 		manifest.NormLevels = sealer.Round.Study.Manifest.ComputeMedianLevels(reports)
 		manifest.TensorFormats = sealer.Round.Study.Manifest.ComputeMedianFormats(reports)

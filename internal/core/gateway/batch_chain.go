@@ -16,6 +16,7 @@ func (gateway *Gateway) updateChains() {
 	for _, sealed := range slices.Clone(gateway.bundles.live) {
 		if sealed.isDelivered() || sealed.state == bundleCountersigning {
 			getBatch(sealed).endIfObsolete()
+			getBatch(sealed).recordSentTime()
 		}
 	}
 	var heads []*round.Batch

@@ -12,7 +12,7 @@ import (
 // (journal/replacing-batches.md).
 //
 // The replaced batch is canceled only once all members have countersigned its replacement. So a workstation that
-// fails meanwhile keeps its credit, and each workstation causes at most one cancellation.
+// fails meanwhile keeps its credit, and one that does not countersign cancels nothing.
 
 // selectReplacedBatch returns the batch in transit that the next one, with ready, should replace, or nil.
 func (sealer *sealer) selectReplacedBatch(rule sealingRule, ready []*Submission, waiting backlog) *batch {
@@ -75,9 +75,23 @@ func (batch *batch) isInTransit() bool {
 	return len(acknowledgements) < batch.sealer.Round.Committee.GetQuorum()
 }
 
-// estimateRemainingTime returns the part of transitTime that the unsent bytes need.
+// recordSentTime notes when the bytes for a quorum have left.
+func (batch *batch) recordSentTime() {
+	if batch.sentAt.IsZero() && batch.isInTransit() {
+		if sentBytes, totalBytes := batch.sealer.getSentBytes(batch.delivery); sentBytes == totalBytes {
+			batch.sentAt = batch.sealer.Host.Now()
+		}
+	}
+}
+
+// estimateRemainingTime returns the part of transitTime that the unsent bytes need. Once the acknowledgements are
+// overdue it returns all of it: some recipients have failed, or the relays wait for full downlinks.
 func (batch *batch) estimateRemainingTime(transitTime time.Duration) time.Duration {
-	sentBytes, totalBytes := batch.sealer.getSentBytes(batch.delivery)
+	sealer := batch.sealer
+	if !batch.sentAt.IsZero() && sealer.Host.Now().Sub(batch.sentAt) > sealer.TimeoutFactor.Scale(responseTimeout) {
+		return transitTime
+	}
+	sentBytes, totalBytes := sealer.getSentBytes(batch.delivery)
 	return time.Duration(float64(transitTime) * float64(totalBytes-sentBytes) / float64(totalBytes))
 }
 

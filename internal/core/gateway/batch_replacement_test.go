@@ -85,11 +85,21 @@ func startSlowHospital(
 	t *testing.T, workstationCount int, phaseLength time.Duration, adjustments ...func(*membership.Settings),
 ) (*nodetest.Cluster, *uplink) {
 	t.Parallel()
-	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, uplinkParameterCount, append(adjustments,
-		usePhaseLength(phaseLength), func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })...)
 	// With equal rates, no gateway uses relays.
-	for _, hospital := range cluster.Genesis.Membership.Hospitals {
-		change := governance.Change{Kind: governance.SetLinkRate, Name: hospital.Name, LinkMbitPerSecond: 1}
+	cluster := startWithSlowLinks(t, workstationCount, []int{0, 1, 2, 3},
+		append(adjustments, usePhaseLength(phaseLength))...)
+	return cluster, startUplink(cluster)
+}
+
+// startWithSlowLinks is startSlowHospital without the uplink. It approves 1 Mbit/s for slowHospitals.
+func startWithSlowLinks(
+	t *testing.T, workstationCount int, slowHospitals []int, adjustments ...func(*membership.Settings),
+) *nodetest.Cluster {
+	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, uplinkParameterCount,
+		append(adjustments, func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })...)
+	for _, index := range slowHospitals {
+		name := cluster.Genesis.Membership.Hospitals[index].Name
+		change := governance.Change{Kind: governance.SetLinkRate, Name: name, LinkMbitPerSecond: 1}
 		cluster.ApproveChange(change)
 		cluster.RunFor(2 * nodetest.PhaseTimeout)
 	}
@@ -99,7 +109,7 @@ func startSlowHospital(
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)
 	cluster.Upload(cluster.Workstations[workstationCount:]...)
-	return cluster, startUplink(cluster)
+	return cluster
 }
 
 // uploadAndWait is runArrivals for receipts that take minutes.
@@ -144,6 +154,10 @@ func TestReplacementRule(t *testing.T) {
 		"steady arrivals until the deadline": {
 			9, 100 * second, nil, listSeconds(0, 10, 22, 34, 46, 58, 70, 82), []int{5, 3}, 21 * second,
 		},
+		"returned slot": {
+			4, long, []func(*membership.Settings){limitOwnBatches(3)}, listSeconds(80, 90, 130),
+			[]int{2, 1}, 27 * second,
+		},
 		"full batch": {
 			3, long, []func(*membership.Settings){limitBatchSize(2)}, listSeconds(0, 12, 12), []int{1, 2}, 35 * second,
 		},
@@ -171,6 +185,43 @@ func TestBatchIsNotReplacedOnceAnUpdateHasWaitedForTwoBatches(t *testing.T) {
 			cluster.RunAfter(delay, func() { link.isStalled = false })
 			uploadAndWait(cluster, []time.Duration{0, delay})
 			requireBatchSizes(t, cluster, expectedSizes...)
+		})
+	}
+}
+
+// The bytes for a quorum have left after 25 s, but the certificate also needs the spare shard.
+func TestBatchWithOverdueAcknowledgementsIsReplaced(t *testing.T) {
+	cluster, _ := startSlowHospital(t, 2, 5*time.Minute)
+	queueShard := cluster.Intercept
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		envelope.IsDropped = envelope.From == 1 && envelope.Message.Kind == wire.KindAcknowledgement
+		queueShard(envelope)
+	}
+	uploadAndWait(cluster, listSeconds(0, 30))
+	requireBatchSizes(t, cluster, 2)
+}
+
+// The own batch takes 12 s, and one update 20 s on the link of hospital 3.
+func TestIncompleteBatchWaitsWhileTheSlowestHospitalSends(t *testing.T) {
+	const second = time.Second
+	for name, test := range map[string]struct {
+		slowHospitals []int
+		phaseLength   time.Duration
+		times         []time.Duration
+		expectedWait  time.Duration
+	}{
+		"no slower hospital": {nil, time.Minute, listSeconds(0, 0), 3 * second},
+		"slower hospital":    {[]int{3}, time.Minute, listSeconds(0, 0), 8 * second},
+		"nobody missing":     {[]int{3}, time.Minute, listSeconds(0, 0, 0), 0},
+		"near the deadline":  {[]int{3}, 27500 * time.Millisecond, listSeconds(0, 0), 5 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startWithSlowLinks(t, 3, test.slowHospitals, usePhaseLength(test.phaseLength))
+			cluster.Validators[0].LinkRates.Send = uplinkBytesPerSecond * 30 / 12
+			if actual := runArrivals(cluster, test.times); actual.Truncate(second) != test.expectedWait {
+				t.Errorf("the receipts took %v, expected %v", actual, test.expectedWait)
+			}
 		})
 	}
 }

@@ -74,7 +74,7 @@ type deliverer struct {
 // gateway, so only the own chain has them. Faulty workstations can make the link carry at most one in vain.
 func (deliverer *deliverer) startDraftDelivery(sealed *bundle, encoded *draft) {
 	if deliverer.bundles.hasWastedDraft || deliverer.isRemote(sealed.hospital) || sealed.replaced != nil ||
-		!deliverer.Round.Committee.HasValidator(deliverer.Hospital) || deliverer.Relays.IsUseful(deliverer) {
+		!deliverer.Round.Committee.HasValidator(deliverer.Hospital) || deliverer.Relays.IsUseful() {
 		return
 	}
 	header := protocol.ShardDelivery{Round: deliverer.Round.Domain.Round}
@@ -97,7 +97,7 @@ func (deliverer *deliverer) startDelivery(sealed *bundle, outgoing *delivery) {
 	case sealed.draftDisperser != nil:
 		outgoing.disperser = sealed.draftDisperser
 		outgoing.disperser.Complete(outgoing.parts, deliverer.newProbe(outgoing))
-	case outgoing.announcements != nil && deliverer.Relays.IsUseful(deliverer):
+	case outgoing.announcements != nil && deliverer.Relays.IsUseful():
 		deliverer.createDisperser(outgoing)
 		deliverer.Relays.Start(deliverer, outgoing.subject, outgoing.disperser, outgoing.announcements)
 	default:
@@ -106,12 +106,6 @@ func (deliverer *deliverer) startDelivery(sealed *bundle, outgoing *delivery) {
 	}
 	outgoing.parts = nil
 	outgoing.announcements = nil
-}
-
-// GetRemainingTime implements relay.Owner.
-func (deliverer *deliverer) GetRemainingTime() time.Duration {
-	_, deadline := deliverer.Timer.GetWindow()
-	return deadline.Sub(deliverer.Host.Now())
 }
 
 // IsCertificatePending implements relay.Owner.

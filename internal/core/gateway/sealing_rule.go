@@ -50,7 +50,7 @@ type sealingRule struct {
 	// sendTime is the time of one bundle on the own uplink, and batchTime the result of computeBatchTime. Both are 0
 	// for check-ins.
 	sendTime, batchTime time.Duration
-	// graceEnd is the end of the grace period.
+	// graceEnd is the end of the grace period after deadline.
 	deadline, graceEnd time.Time
 	// cutoff is zero unless batchTime exceeds the grace period. Such a batch waits up to longPause for a request.
 	cutoff    time.Time

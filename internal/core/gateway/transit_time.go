@@ -11,7 +11,7 @@ import (
 // k shards instead of n−1.
 func (sealer *sealer) getEffectiveSendRate() host.Rate {
 	sendRate := sealer.Host.GetLinkRates().Send
-	if sealer.Relays.IsUseful(sealer.deliverer) {
+	if sealer.Relays.IsUseful() {
 		sendRate *= host.Rate(len(sealer.Round.Committee.Keys)-1) / host.Rate(sealer.Round.Layout.RowCount)
 	}
 	return sendRate

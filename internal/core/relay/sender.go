@@ -55,7 +55,7 @@ func NewSender(config Config) *Sender {
 }
 
 // IsUseful reports whether a batch that is delivered now should go through the relays.
-func (sender *Sender) IsUseful(Owner) bool {
+func (sender *Sender) IsUseful() bool {
 	// The link may be much faster than approved.
 	directBytes := len(sender.Round.Committee.Keys) * field.ElementSize * sender.plan.shardLength
 	return sender.plan.isRelayed[sender.Self.GetHospital()] &&

@@ -185,7 +185,7 @@ func TestCanceledBatchFreesTheLinkForItsReplacement(t *testing.T) {
 func TestLinkThatIsFasterThanApprovedUsesNoRelays(t *testing.T) {
 	test := startSender(time.Hour)
 	test.sendRate = host.InitialRate
-	if test.sender.IsUseful(test) {
+	if test.sender.IsUseful() {
 		t.Error("relays are used for a dispersal of 40 ms")
 	}
 }

@@ -10,6 +10,14 @@ var creditBugs = []bug{{
 	original: "time.Duration(rule.freeSlotCount-1))", replacement: "time.Duration(rule.freeSlotCount))",
 	detectors: []string{"core/gateway.TestSealingRule"},
 }, {
+	name: "a long batch spends the last slot before the deadline", file: "core/gateway/sealing_rule.go",
+	original: "return getLater(accruesAt, rule.lastSlotAt)", replacement: "return accruesAt",
+	detectors: []string{"core/gateway.TestReplacementsLeaveASlotForEachPunctualUpdate"},
+}, {
+	name: "a batch is canceled before its replacement is countersigned", file: "core/gateway/batch.go",
+	original: "if batch.abandonReplacement(expiresAt) {", replacement: "if batch.cancelReplacedBatch(); false {",
+	detectors: []string{"core/gateway.TestWorkstationThatFailsAfterItsCountersignatureKeepsItsCredit"},
+}, {
 	name: "chain parent is not offered again", file: "core/gateway/delivery.go",
 	original: " || deliverer.bundles.hasChild(sealed)", replacement: "",
 	detectors: []string{"core/gateway.TestValidatorThatLacksTheParentGetsItForTheChild"},

@@ -1,0 +1,89 @@
+# Replacing a batch in transit
+
+## Problem
+
+No gateway can end before its last update plus one batch. With spread arrivals, slow members ended up to three batches after it: the first update left alone, and the others waited for it.
+The early batches also used the validators' downlinks. In `foundation-late`, one on 300 Mbit/s needs 129 s for one batch of each hospital, there were 240 batches for 120 hospitals, and after three failures each quorum needs such validators.
+
+## Method
+
+The simulator ran the scenario's 31 validators, 89 members, rates and faults in virtual time, with a tenth of the bytes and rates, by a patch that is not kept. It drew its own arrivals and dropouts, and had standbys only
+for the three killed validators. It has no time for computation. For the earlier code it closed 176, 222 and 217 s after the deadline, and 55 machines took 190, 247 and 202 s. Each figure is one seed.
+
+## Design
+
+A further update gets a *replacement*: a sibling of the batch in transit that holds its updates too. The ledger already accepted only one child of a head, so no message or rule of execution changed.
+
+| Question | Decision | Reason |
+|---|---|---|
+| When is the old batch canceled? | Once all members have countersigned the new one | A member that has hung or left keeps its credit, and a faulty workstation cancels nothing without a valid countersignature. It is then a member itself, and once it leaves, the batch is irreplaceable |
+| Which batch is too far along? | One with less than 1 s and two of its drafts left | If it ends during the new draft, that is repeated as its child |
+| For how long? | Until its oldest update has waited 2·B, or an interval and B, and not after the grace period | After 3·B a workstation asks its standby, whose batch would share the link. H needs no change, since a replacement only takes the place of the batch in transit |
+| While others are missing? | Only if the replacement stays replaceable until it ends, or until the deadline | See the failed attempts |
+| Slots | A replaced batch keeps its slot until a sibling is accepted. Half of the slots are kept, unless there is one for each missing workstation | Some validators may have the whole shard, and charge it |
+| Remote chains | Never replaced | A faulty hospital could have the honest one's batch rejected. Without standbys, they were not the last in round 2 of two seeds |
+
+Two sums that differ by one update disclose that masked update. A parent and its child already did, and the gateway, which is not trusted, has each masked update anyway.
+
+A replacement makes an early seal harmless to the own link, but not to the receivers. So three rules apply to a batch that outlasts the grace period while workstations are missing:
+
+- It waits, from the hospital's first request, for as long as the round's slowest hospital needs longer for a batch. That hospital cannot have its receipts earlier anyway.
+- From one batch and a grace period before the deadline, each update is sealed at once, if the slots suffice.
+- With such slots, a pause is at most the time by which the own link is faster than the round's bottleneck, and at least 5.25 s.
+
+## What each change gains
+
+`foundation-late`, in seconds from the deadline to the first validator's result. The last update plus one batch at 90% of the link ends 29 s after the deadline. In round 1 the slowest links carried more.
+
+| | Round 1 | Round 2, three kills | Round 3, two liars |
+|---|---|---|---|
+| Before | 183 | 237 | 293 |
+| Only [relays after the deadline](relays.md) | 149 | 266 | 201 |
+| Only replacements and the wait for the slowest hospital | 80 | 100 | 133 |
+| Relays and replacements, without that wait | 26 | 55 | 37 |
+| **All** | **26** | **38** | **38** |
+
+`late-arrivals` on real processes, `close_s` of each round. One run each, on 7 cores of a busy machine.
+
+| Before | Without the change to the relays | All |
+|---|---|---|
+| 54.1, 49.6, 61.7 | 15.7, 22.7, 51.8 | 14.3, 15.2, 31.7 |
+
+Other shapes in the simulator, in seconds from the roster to the last receipt. Both columns have the change to the relays.
+
+| Consortium | Last update | Deadline | Dropouts | Before | After |
+|---|---|---|---|---|---|
+| 13 hospitals of 20 on equal links, a batch in 34 s | 100 | 120 | 4% | 142 | 124 |
+| The same, uniform arrivals, four seeds | 100 | 120 | 4% | 141 to 143 | 124 to 131 |
+| The same | 119 | 120 | 4% | 149 to 156 | 141 to 146 |
+| The same, one seed | 100 | 400 | None | 139 | 122 |
+| 70 hospitals of 3, a shard from each in 98 s | 60 | 100 | 4% | 134 | 100 |
+| 40 hospitals of 8, a shard from each in 111 s | 60 | 130 | 20% | 187 | 123 |
+| The same, a burst | 0 | 130 | 20% | 80 | 80 |
+
+## The wait for a receipt
+
+A hospital's first updates now get their receipts with its last. Seconds from an update to its receipt in `foundation-late`, as median and 99th percentile, with the traffic of all links:
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Before | 34, 303; 276 GB | 118, 370; 288 GB | 34, 344; 342 GB |
+| Without the wait for the slowest hospital | 34, 188; 227 GB | 122, 201; 233 GB | 35, 198; 257 GB |
+| **With it** | 68, 188; 159 GB | 68, 199; 213 GB | 69, 199; 184 GB |
+
+The wait doubles the median in a healthy round. It stays because it saves up to 30% of the traffic, and 16 s of the tail and 54 s of the median once the slow validators are needed.
+The last two rows are an early version of be67972f, the middle one with `slackTime` set to 0. In a burst with dropouts the last receipt came after 117 instead of 120 s, and the 90th percentile after 104 instead of 71 s.
+
+## What failed
+
+- **Replacing whenever a child would pass the deadline.** With steady arrivals, the same old updates were replaced again and again until they reached their limit, and the last update then waited for a whole new batch.
+  The last receipt came after 131 to 141 s instead of 124 to 131, and with arrivals up to the deadline one seed was worse than before. Such a batch now ends, and the next one has only young updates.
+- **Taking the unsent bytes as the remaining time.** In one of two seeds a member's batch was not replaced for 95 s, and the round closed 50 s late. The bytes for three dead validators had probably counted as sent.
+  Validators that read and never acknowledge would have done the same. A batch whose acknowledgements are overdue now counts as unsent, which removed that delay.
+- **Staggering the gateways' late seals** over the time that the validators need for all shards. With half and with all of that range, the last receipt moved by −3 to +9 s in three shapes whose downlinks bind.
+  A full downlink shares its rate equally, so batches that start apart still end together.
+- **Not built: a lower priority for batches that may be replaced.** A connection carries one message at a time, so such a shard would hold up the fragments behind it, and a message cannot be promoted at the deadline.
+
+## What binds next
+
+The slowest member's link: the close follows its last update plus one batch within 1 s in the simulator. After three failures, the slower validators receive 5.9 GB for 4.4 GB of heads, and end about 20 s before that member.
