@@ -40,6 +40,8 @@ A lagging relay now keeps its piece and only leaves the window, until it is unre
 
 ### The bound H
 
+[A later design](relays-after-the-deadline.md) replaces this rule, and gives lost pieces to other relays.
+
 H allows three direct batches after the deadline. A failed attempt would add up to B to each. The gateway therefore gives up the relays 2 s before the deadline,
 and sends only what is missing, so H is unchanged. The price is that a batch that is sealed at the deadline gains nothing.
 The sealing rule and the cutoff still count with direct batches. Before the deadline, relays can waste one B in all, which the cutoff's lead covers.

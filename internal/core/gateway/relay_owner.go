@@ -8,13 +8,21 @@ import (
 // GetDeliveryTimeout implements relay.Owner. H has three B: for the batches in transit, for one that takes the other
 // punctual updates, and for a repetition. If no such update is left, the batches in transit get the second B too.
 func (deliverer *deliverer) GetDeliveryTimeout() time.Duration {
-	_, deadline := deliverer.Timer.GetWindow()
 	hospital := &deliverer.Round.Membership.Hospitals[deliverer.Hospital]
-	timeout := deadline.Add(deliverer.bounds.GetDeliveryLimit(hospital)).Sub(deliverer.Host.Now())
+	timeout := deliverer.getBoundStart().Add(deliverer.bounds.GetDeliveryLimit(hospital)).Sub(deliverer.Host.Now())
 	if !deliverer.isDue() || deliverer.hasUndeliveredUpdate() {
 		timeout -= deliverer.bounds.GetBatchTime(hospital)
 	}
 	return timeout
+}
+
+// getBoundStart returns the time from which H counts. After a restart, that may precede the own deadline.
+func (environment *environment) getBoundStart() time.Time {
+	if environment.isDue() {
+		return environment.getGraceStart()
+	}
+	_, deadline := environment.Timer.GetWindow()
+	return deadline
 }
 
 // hasUndeliveredUpdate reports whether a complete update is in no batch that has begun its delivery.
