@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Relays after the deadline, and after losses](relays-after-the-deadline.md) | |
 | [Replacing a batch in transit](replacing-batches.md) | |
 | [`foundation-late` on many machines](runs-with-spread-arrivals.md) | |
 | [Review of the tests that changed with protocol 6](review-of-tests-changed-for-protocol-6.md) | |
@@ -226,6 +227,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Validators on slow links repaired a liar's shards late](bug-slow-validators-repair-late.md) | |
+| [The pacer's estimate stayed low after a stall](bug-estimate-stays-low-after-a-stall.md) | |
 | [A long batch spent the last slot before the deadline](bug-long-batch-spends-the-last-slot.md) | |
 | [A hospital's first batch can show one workstation's norms (open)](bug-first-batch-shows-a-norm.md) | |
 | [With noise, the rows decided how quotes were read](bug-rows-decided-the-quoting.md) | |
