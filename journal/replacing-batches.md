@@ -41,7 +41,14 @@ A replacement makes an early seal harmless to the own link, but not to the recei
 | Only [relays after the deadline](relays.md) | 149 | 266 | 201 |
 | Only replacements and the wait for the slowest hospital | 80 | 100 | 133 |
 | Relays and replacements, without that wait | 26 | 55 | 37 |
-| **All** | **26** | **38** | **38** |
+| **All** | **27** | **39** | **38** |
+
+Round 2 with other deadlines, in seconds from the roster to the last receipt:
+
+| Deadline | 95 s | 480 s | 480 s, no dropouts |
+|---|---|---|---|
+| Before | 525 | 265 | 265 |
+| All | 210 | 210 | 210 |
 
 `late-arrivals` on real processes, `close_s` of each round. One run each, on 7 cores of a busy machine.
 
