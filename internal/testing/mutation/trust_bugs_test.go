@@ -58,6 +58,10 @@ var trustBugs = []bug{{
 	original: "return kind.IsLedger() &&", replacement: "return false &&",
 	detectors: []string{"node/catchup.TestEndedEpochCannotReplaceTheLog"},
 }, {
+	name: "a stored part of a snapshot is not verified", file: "node/catchup/snapshot_parts.go",
+	original: "wire.HashBytes(encoded.Parts[index]) != digest {", replacement: "false {",
+	detectors: []string{"node/catchup.TestDamagedPartOnTheDiskCompletesNoSnapshot"},
+}, {
 	name: "snapshot before the peers prove their epochs", file: "node/catchup/history_exchange.go",
 	original: "return slices.ContainsFunc(", replacement: "return false && slices.ContainsFunc(",
 	detectors: []string{"node/catchup.TestValidatorOfflineAcrossChangesFollowsItsOneHonestPeer"},
