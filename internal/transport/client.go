@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -122,6 +123,9 @@ func (client *Client) CallWithBody(
 		reading.Go(func() {
 			var err error
 			response, err = client.readResponse(ctx, request.Operation.GetResponseLimits())
+			if errors.Is(err, ErrSilent) {
+				client.discardUnsentUpload(request.Operation)
+			}
 			if err != nil {
 				fail(err)
 			}
@@ -138,6 +142,15 @@ func (client *Client) CallWithBody(
 		return nil, fmt.Errorf("call validator %s: %w", client.address, context.Cause(ctx))
 	}
 	return response, nil
+}
+
+// discardUnsentUpload makes Close reset the connection. The kernel would otherwise go on sending the request, which
+// could then arrive after its repetition and replace that.
+func (client *Client) discardUnsentUpload(operation protocol.Operation) {
+	tcpConnection, isTCP := client.socket.Conn.(*net.TCPConn)
+	if isTCP && (operation == protocol.BeginUpload || operation == protocol.FinishUpload) {
+		_ = tcpConnection.SetLinger(0) // It fails only on a closed connection.
+	}
 }
 
 func (client *Client) writeRequest(request *protocol.Request, bodyLength int, body io.WriterTo) error {

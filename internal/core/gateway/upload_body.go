@@ -34,6 +34,14 @@ func (body *UploadBody) NeedsNewConnection() bool {
 // NeedsSmallWindow implements session.Upload.
 func (body *UploadBody) NeedsSmallWindow() bool { return body.needsSmallWindow }
 
+// GetWindowShareBytes implements session.Upload.
+func (body *UploadBody) GetWindowShareBytes() int {
+	if body.upload.limit == nil {
+		return 0
+	}
+	return int(body.upload.limit.windowShareBytes.Load())
+}
+
 // IsPaused implements session.Upload.
 func (body *UploadBody) IsPaused() bool {
 	return body.isPaused.Load() && !body.isReplaced.Load() && !body.upload.isReleased.Load()

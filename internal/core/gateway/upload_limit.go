@@ -23,6 +23,8 @@ const (
 	stalledShareDivisor = 8
 	// backoffStallFactor stall timeouts are longer than the first four retransmissions of a packet.
 	backoffStallFactor = 4
+	// After a congestion, all windows together hold what the link carries in maxQueueTime.
+	maxQueueTime = 10 * time.Millisecond
 	// maxTrickleBytesPerSecond is two of the largest packets.
 	maxTrickleBytesPerSecond = 128 << 10
 )
@@ -51,8 +53,10 @@ type uploadLimit struct {
 	sampleCount             int
 	// referenceRate is the rate of an upload without competition, and peakRate the highest total since that was set.
 	referenceRate, peakRate float64
-	// bestUploadRate is the highest of all uploadRates of the phase.
-	bestUploadRate float64
+	// bestUploadRate and bestTotalRate are the highest samples of the phase.
+	bestUploadRate, bestTotalRate float64
+	// windowShareBytes is that of each running upload, and connections read it.
+	windowShareBytes atomic.Int64
 	// probeCount is the limit that the rates allow, or 0.
 	probeCount   int
 	wasCongested bool
@@ -139,6 +143,9 @@ func (limit *uploadLimit) update(now time.Time) {
 		limit.referenceRate = max(limit.referenceRate, uploadLimitGain*limit.peakRate/congestedUploadCount)
 		limit.probeCount = 0
 	}
+	if limit.wasCongested {
+		limit.windowShareBytes.Store(int64(limit.bestTotalRate*maxQueueTime.Seconds()) / int64(max(1, limit.activeCount)))
+	}
 	limit.wasSaturated = limit.wasSaturated || limit.activeCount >= maxOwnUploadCount
 	limit.countedAt = now
 	limit.activeCount = 0
@@ -182,6 +189,7 @@ func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
 	}
 	limit.referenceRate = max(limit.referenceRate, uploadRate)
 	limit.bestUploadRate = max(limit.bestUploadRate, uploadRate)
+	limit.bestTotalRate = max(limit.bestTotalRate, totalRate)
 	limit.peakRate = max(limit.peakRate, totalRate)
 	switch {
 	case limit.referenceRate == 0:

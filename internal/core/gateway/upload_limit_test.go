@@ -182,3 +182,28 @@ func TestEachCongestionLowersTheLimitAgain(t *testing.T) {
 		t.Errorf("the limit is %d after the link has slowed down, expected less than 30", limit.probeCount)
 	}
 }
+
+func TestWindowsOfACongestedLinkTogetherHoldItsQueueTime(t *testing.T) {
+	const linkBytesPerSecond = 12_000_000
+	limit := uploadLimit{sampleInterval: time.Second, isEnabled: true}
+	now := time.Unix(1, 0)
+	for _, step := range []struct{ uploadCount, stalledCount, expectedBytes int }{
+		{64, 0, 0}, {64, 20, 1875}, {24, 0, 5000}, {2, 0, 60_000},
+	} {
+		for range 3 {
+			now = now.Add(time.Second)
+			limit.update(now)
+			limit.receivedBytes.Add(linkBytesPerSecond)
+			for index := range step.uploadCount {
+				var idleTime time.Duration
+				if index < step.stalledCount {
+					idleTime = 2 * time.Second
+				}
+				limit.countUpload(uint32(index), 0, 0, idleTime)
+			}
+		}
+		if actual := limit.windowShareBytes.Load(); actual != int64(step.expectedBytes) {
+			t.Errorf("%+v: each window has %d bytes", step, actual)
+		}
+	}
+}

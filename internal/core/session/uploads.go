@@ -15,6 +15,9 @@ type Upload interface {
 	NeedsNewConnection() bool
 	// NeedsSmallWindow reports that many uploads may share a link, whose queue their TCP windows would overflow.
 	NeedsSmallWindow() bool
+	// GetWindowShareBytes may be called during ReadFrom. It returns the upload's share of the bytes that a congested
+	// link holds, or 0.
+	GetWindowShareBytes() int
 	// IsPaused may be called during ReadFrom. While it returns true, the caller reads nothing from the connection.
 	IsPaused() bool
 }
@@ -45,6 +48,9 @@ func (*ModelUpload) NeedsNewConnection() bool { return false }
 
 // NeedsSmallWindow implements Upload.
 func (*ModelUpload) NeedsSmallWindow() bool { return false }
+
+// GetWindowShareBytes implements Upload.
+func (*ModelUpload) GetWindowShareBytes() int { return 0 }
 
 // IsPaused implements Upload.
 func (*ModelUpload) IsPaused() bool { return false }

@@ -156,6 +156,7 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 			}
 			if result.upload != nil {
 				client.connection.LimitReceiveWindow(result.upload.NeedsSmallWindow())
+				client.connection.ShareReceiveWindow(result.upload.GetWindowShareBytes())
 			}
 			err := writeResponse(writer, result.header, response.Body)
 			if exchange.upload = result.upload; result.upload != nil {
@@ -167,6 +168,9 @@ func (client *client) respond(ctx context.Context, exchange *exchange) error {
 		case now := <-timer.C:
 			if exchange.body != nil && exchange.body.NeedsNewConnection() {
 				return errors.New("the upload has stalled while others advance")
+			}
+			if exchange.body != nil {
+				client.connection.ShareReceiveWindow(exchange.body.GetWindowShareBytes())
 			}
 			delay := min(client.server.TimeoutFactor.Scale(protocol.HeartbeatInterval), transport.MaxHeartbeatDelay)
 			isStarved := client.server.isStarved()

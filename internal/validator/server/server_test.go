@@ -48,6 +48,8 @@ type testUpload struct {
 
 func (upload *testUpload) IsPaused() bool { return upload.isPaused.Load() }
 
+func (*testUpload) GetWindowShareBytes() int { return 0 }
+
 func (*testUpload) NeedsSmallWindow() bool { return false }
 
 func (upload *testUpload) NeedsNewConnection() bool { return upload.isBackingOff.Load() }
