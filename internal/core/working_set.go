@@ -83,3 +83,12 @@ func (access *Access) ComputeReserveBytes(targetBytes int64) int64 {
 	rate := min(context.Membership.Hospitals[self.GetHospital()].GetLinkMbitPerSecond(), fullRate)
 	return (estimateRoundBytes(context, self) + updateBytes) * int64(rate) / fullRate
 }
+
+// HasConsecutiveRounds reports whether the process is the first gateway of its hospital, and rounds run back to back.
+// Their uploads can then begin at any moment, and each round waits for them.
+func (access *Access) HasConsecutiveRounds() bool {
+	context := access.Context
+	self, isGateway := context.FindGateway(access.Self)
+	return isGateway && context.Membership.Hospitals[self.GetHospital()].Key == access.Self &&
+		context.Study.Settings.RoundPeriod == 0 && !context.Study.IsPaused && !access.HasTasks
+}

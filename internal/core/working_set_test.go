@@ -61,3 +61,26 @@ func TestOnlyAValidatorReservesMemoryForOtherHospitals(t *testing.T) {
 		t.Errorf("the validator reserves %d bytes more than the member, expected %d", actual, expectedBytes)
 	}
 }
+
+func TestOnlyTheFirstGatewayOfConsecutiveRoundsKeepsItsReserve(t *testing.T) {
+	for name, adjust := range map[string]func(*Access){
+		"consecutive": func(*Access) {},
+		"standby":     func(access *Access) { access.Self = identity.PublicKey{2} },
+		"removed":     func(access *Access) { access.Self = identity.PublicKey{3} },
+		"period":      func(access *Access) { access.Context.Study.Settings.RoundPeriod = 1 },
+		"paused":      func(access *Access) { access.Context.Study.IsPaused = true },
+		"tasks":       func(access *Access) { access.HasTasks = true },
+	} {
+		hospital := membership.Hospital{Name: "north", Key: identity.PublicKey{1}}
+		hospital.Standby.Key = identity.PublicKey{2}
+		members := &membership.Membership{Hospitals: []membership.Hospital{hospital}}
+		access := &Access{Self: hospital.Key, Context: &round.Context{
+			Membership: members, Study: &members.Study, Directory: membership.NewDirectory(members),
+			Committee: &identity.Committee{Keys: []identity.PublicKey{hospital.Key}},
+		}}
+		adjust(access)
+		if actual, expected := access.HasConsecutiveRounds(), name == "consecutive"; actual != expected {
+			t.Errorf("%s: HasConsecutiveRounds is %t, expected %t", name, actual, expected)
+		}
+	}
+}

@@ -247,6 +247,7 @@ func runNode(
 		acceptor.SetAccess(access.Peers, access.MaxBodyBytes, access.IsClient)
 		// The peak of a round includes its garbage, whose pages would otherwise be faulted in again in each round.
 		heap.Reserve(heap.AddGarbage(reserves.UpdateReserve(access, nodeConfig.WorkingSetBytes)))
+		heap.KeepReserve(access.HasConsecutiveRounds())
 	}
 	if options.IsLightGateway {
 		logic = light.New(nodeConfig, node.MessageTypes)

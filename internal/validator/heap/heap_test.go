@@ -119,3 +119,25 @@ func TestReserveIsReleasedOnlyWhenIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestKeptReserveStaysResidentWhileIdle(t *testing.T) {
+	runInChild(t, nil, func() {
+		const sizeBytes = 128 << 20
+		Manage()
+		Reserve(sizeBytes)
+		var detector idleDetector
+		detector.releaseIfIdle()
+		for _, isKept := range []bool{true, false} {
+			KeepReserve(isKept)
+			cycleCount := readMetric("/gc/cycles/total:gc-cycles")
+			detector.releaseIfIdle()
+			if isKept && readMetric("/gc/cycles/total:gc-cycles") != cycleCount {
+				t.Error("the idle heap was collected, after which the runtime returns the reserve")
+			}
+			if isResident := getResidentBytes() >= sizeBytes; isResident != isKept {
+				t.Errorf("with isKept=%t, %d bytes are resident of a reserve of %d",
+					isKept, getResidentBytes(), sizeBytes)
+			}
+		}
+	})
+}

@@ -4,11 +4,18 @@ import (
 	"context"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
-// idleInterval is longer than any pause within rounds that run back to back, which therefore keep their memory.
+// idleInterval is longer than the pauses of a round's work.
 const idleInterval = 30 * time.Second
+
+var isReserveKept atomic.Bool
+
+// KeepReserve sets whether an idle process keeps its reserve. Faulting that in again doubles the processor time of a
+// round (journal/slower-first-round.md).
+func KeepReserve(isKept bool) { isReserveKept.Store(isKept) }
 
 // ReleaseWhenIdle returns unused memory to the operating system after each idleInterval in which the process allocated
 // less than the slack, until ctx ends. Without Manage it returns at once.
@@ -30,7 +37,8 @@ type idleDetector struct{ allocatedBytes int64 }
 func (detector *idleDetector) releaseIfIdle() {
 	previousBytes := detector.allocatedBytes
 	detector.allocatedBytes = readMetric("/gc/heap/allocs:bytes")
-	if detector.allocatedBytes-previousBytes < maxSlackBytes {
+	// A collection of an idle heap would also make the runtime return the reserve, within seconds.
+	if detector.allocatedBytes-previousBytes < maxSlackBytes && !isReserveKept.Load() {
 		debug.FreeOSMemory()
 	}
 }
