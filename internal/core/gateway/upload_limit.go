@@ -144,7 +144,8 @@ func (limit *uploadLimit) update(now time.Time) {
 		limit.probeCount = 0
 	}
 	if limit.wasCongested {
-		limit.windowShareBytes.Store(int64(limit.bestTotalRate*maxQueueTime.Seconds()) / int64(max(1, limit.activeCount)))
+		queueBytes := limit.bestTotalRate * maxQueueTime.Seconds()
+		limit.windowShareBytes.Store(int64(queueBytes) / int64(max(1, limit.activeCount)))
 	}
 	limit.wasSaturated = limit.wasSaturated || limit.activeCount >= maxOwnUploadCount
 	limit.countedAt = now
