@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [The first round is slower, and `full-size` is slower than the release](slower-first-round.md) | |
 | [Relays after the deadline, and after losses](relays-after-the-deadline.md) | |
 | [Replacing a batch in transit](replacing-batches.md) | |
 | [`foundation-late` on many machines](runs-with-spread-arrivals.md) | |
