@@ -126,15 +126,11 @@ func (list *submissionList) findLateUploadRefusal(workstation uint32, isRepeated
 // computeLastSealTime returns when the last batch must be sealed to be delivered within the gateway's bound, also if
 // faulty submissions force further drafts.
 func (environment *environment) computeLastSealTime() time.Time {
-	_, start := environment.Timer.GetWindow()
-	if environment.isDue() {
-		start = environment.getGraceStart()
-	}
 	hospital := &environment.Round.Membership.Hospitals[environment.Hospital]
 	bounds := environment.bounds
 	reserve := bounds.GetBatchTime(hospital) + bounds.GetSplitTime(hospital) + bounds.GetRedraftTime(hospital) +
 		environment.getGracePeriod()/2
-	return start.Add(environment.Timer.GetBound() - reserve)
+	return environment.getBoundStart().Add(environment.Timer.GetBound() - reserve)
 }
 
 // computeUploadEnd returns when remote uploads should be complete: at the deadline, while they have more time before it
