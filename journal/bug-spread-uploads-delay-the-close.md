@@ -7,6 +7,6 @@ From the deadline on, the gateway also sent without [relays](relays.md). Removin
 
 **Fix.** A further update [replaces the batch in transit](replacing-batches.md), so a gateway ends one batch after its last update. That file has the measurements and the failed attempts.
 
-**Cost.** A hospital's first updates get their receipts with its last ones. In a simulated `foundation-late`, the median wait for a receipt rose from 34 to 68 s without faults, and the 99th percentile fell from 303 to 188 s.
+**Cost.** A hospital's first updates get their receipts with its last ones. In `foundation-late` without faults, the median wait for a receipt rose from 54 to 72 s, and the 99th percentile fell from 305 to 177 s.
 
 **Tests:** `simulation.TestSpreadUploadsOnASlowLinkDelayTheCloseByOneBatch`, whose limit is now 9/8 instead of 3/2 of one batch and the close, and `gateway.TestReplacementRule`.

@@ -40,7 +40,7 @@ A replacement makes an early seal harmless to the own link, but not to the recei
 | Before | 183 | 237 | 293 |
 | Only [relays after the deadline](relays.md) | 149 | 266 | 201 |
 | Only replacements and the wait for the slowest hospital | 80 | 100 | 133 |
-| Relays and replacements, without that wait | 26 | 55 | 37 |
+| Relays and replacements, without that wait | 27 | 38 | 36 |
 | **All** | **27** | **39** | **38** |
 
 Round 2 with other deadlines, in seconds from the roster to the last receipt:
@@ -52,9 +52,16 @@ Round 2 with other deadlines, in seconds from the roster to the last receipt:
 
 `late-arrivals` on real processes, `close_s` of each round. One run each, on 7 cores of a busy machine.
 
-| Before | Without the change to the relays | All |
-|---|---|---|
-| 54.1, 49.6, 61.7 | 15.7, 22.7, 51.8 | 14.3, 15.2, 31.7 |
+| Before | Without the change to the relays | Both, be67972f | 2c9cc665, with later changes to relays and repair |
+|---|---|---|---|
+| 54.1, 49.6, 61.7 | 15.7, 22.7, 51.8 | 14.3, 15.2, 31.7 | 7.1, 9.1, 21.0 |
+
+`foundation-late` on 55 machines, one run each; the hosts were quieter in the second. Only the second has the change to the relays.
+
+| | Deadline to close, s | Batches | Receipt, median and 99th percentile, s |
+|---|---|---|---|
+| Before | 190, 247, 202 | 240, 236, 244 | 54, 305; 109, 372; 46, 319 |
+| be67972f | 19, 16, 22 | 124, 139, 169 | 72, 177; 90, 177; 54, 167 |
 
 Other shapes in the simulator, in seconds from the roster to the last receipt. Both columns have the change to the relays.
 
@@ -72,14 +79,17 @@ Other shapes in the simulator, in seconds from the roster to the last receipt. B
 
 A hospital's first updates now get their receipts with its last. Seconds from an update to its receipt in `foundation-late`, as median and 99th percentile, with the traffic of all links:
 
-| | Round 1 | Round 2 | Round 3 |
-|---|---|---|---|
-| Before | 34, 303; 276 GB | 118, 370; 288 GB | 34, 344; 342 GB |
-| Without the wait for the slowest hospital | 34, 188; 227 GB | 122, 201; 233 GB | 35, 198; 257 GB |
-| **With it** | 68, 188; 159 GB | 68, 199; 213 GB | 69, 199; 184 GB |
+| Wait for the slowest hospital | Round 1 | Round 2 | Round 3 | Result after the deadline if the kills come at 70 s, two seeds |
+|---|---|---|---|---|
+| The earlier code | 34, 303; 276 GB | 118, 370; 288 GB | 34, 344; 342 GB | Not run |
+| None | 34, 188; 225 GB | 76, 199; 236 GB | 35, 198; 256 GB | 51, 41 s |
+| Half | 46, 188; 198 GB | 69, 199; 205 GB | 46, 199; 222 GB | 48, 48 s |
+| **Whole** | 68, 188; 158 GB | 70, 199; 204 GB | 69, 198; 183 GB | 36, 31 s |
 
-The wait doubles the median in a healthy round. It stays because it saves up to 30% of the traffic, and 16 s of the tail and 54 s of the median once the slow validators are needed.
-The last two rows are an early version of be67972f, the middle one with `slackTime` set to 0. In a burst with dropouts the last receipt came after 117 instead of 120 s, and the 90th percentile after 104 instead of 71 s.
+The other rows are 2c9cc665 with `slackTime` scaled. The wait doubles the median in a healthy round, and gains nothing in the tail of the scenario's own three rounds.
+It stays because it saves up to 30% of the traffic, and 9 to 14 s of the tail when validators fail later: a slow validator then receives 5.1 instead of 7.5 GB, since a child needs its parent's shard there.
+I first credited it with 16 s in round 2 as well. With the later rules that difference is gone.
+In a burst with dropouts the last receipt came after 117 instead of 120 s, and the 90th percentile after 104 instead of 71 s.
 
 ## What failed
 
@@ -93,4 +103,4 @@ The last two rows are an early version of be67972f, the middle one with `slackTi
 
 ## What binds next
 
-The slowest member's link: the close follows its last update plus one batch within 1 s in the simulator. After three failures, the slower validators receive 5.9 GB for 4.4 GB of heads, and end about 20 s before that member.
+The slowest member's link: the close follows its last update plus one batch within 1 s in the simulator. After three failures, the slower validators receive 5.7 to 6.0 GB for 4.4 GB of heads, and end about 20 s before that member.
