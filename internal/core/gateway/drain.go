@@ -130,7 +130,8 @@ func (environment *environment) computeLastSealTime() time.Time {
 	bounds := environment.bounds
 	reserve := bounds.GetBatchTime(hospital) + bounds.GetSplitTime(hospital) + bounds.GetRedraftTime(hospital) +
 		environment.getGracePeriod()/2
-	return environment.getBoundStart().Add(environment.Timer.GetBound() - reserve)
+	start := environment.getBoundStart()
+	return start.Add(environment.Timer.GetBound() - reserve)
 }
 
 // computeUploadEnd returns when remote uploads should be complete: at the deadline, while they have more time before it
