@@ -17,6 +17,9 @@ Found by a model's [review of differential privacy](review-of-differential-priva
 | Catch exceptions of the `Dataset` too | An outage of the storage would then train on a part of the patients, and a crash or a hang remains |
 | A sampler of constant time | It hides the noise from an observer of timing, but the trainer's own time still depends on its patients, and the upload shows it |
 
+**No rule hides a trainer's time.** Let a trainer return at once without one patient, and with that patient after the round, or never. An agent that uploads at a fixed time hides the delay, but with the patient it has no result by then.
+If it stays absent, the log shows the patient with certainty. If it sends a substitute, that does not depend on the trainer's result, which can be any number of clip norms away from it, so no noise for one clip norm covers the difference.
+
 So epsilon still excludes participation and timing.
 
 **Test.** `test_patient_whose_loss_raises_counts_as_zero`.

@@ -21,8 +21,9 @@ A fixed wait of 5 minutes for workstations failed `TestQueries`, where one never
 | Wait | Result |
 |---|---|
 | A repaired study stayed in a backoff of up to an hour on a busy ledger | Its waiting hospitals now end the backoff every 5 minutes. A study that stays broken holds the ledger for one `check_in_timeout` as often |
-| One silent hospital delays a query with noise by 7 days | No rule can tell it from one whose board meets next week, and the release cannot be repeated. A quorum can end the query and propose it without that hospital, at no cost in budget |
-| A query waited for its `training_time` behind an idle study 0 | A query now precedes a study whose last round had no check-in, until that study's backoff is over. With a `training_time` of 5 minutes, its round had opened after 4 minutes, and now opens after one `check_in_timeout` (`round.TestQueryOpensBeforeAnIdleStudyThatIsNotDue`). A first attempt gave that precedence to every study, and also over a due one, and failed `light.TestShortRoundsDoNotRestartTheDownloadOfALargeModel`. A study without a backoff that waits for its `round_period` still opens first if it is due first |
+| One silent hospital delays a query with noise by 7 days | No rule can do better. Until day T, a hospital that never answers sends the same as one that joins on day T. A rule that releases before day 7 in the first run so omits a punctual hospital in the second, and the release cannot be repeated. A quorum can end the query and propose it without that hospital, at no cost in budget |
+| A query waited for its `training_time` behind an idle study 0 | A query now precedes a study whose last round had no check-in, until that study's backoff is over. With a `training_time` of 5 minutes, its round had opened after 4 minutes, and now opens after one `check_in_timeout` (`round.TestQueryOpensBeforeAnIdleStudyThatIsNotDue`). A first attempt gave that precedence to every study, and also over a due one, and failed `light.TestShortRoundsDoNotRestartTheDownloadOfALargeModel`. |
+| A query waits behind a study that has check-ins and a `round_period` | Letting the query precede that study too was built. With a period of 10 minutes and a `training_time` of 30, its round opened after 10 s instead of 27 minutes. But that round then lasts up to 30 minutes if one workstation is slow, while the study was due in 6, and so would miss three periods. It was not kept: the query waits no longer than the time that its own terms allow |
 
 **Tests.** In package `round`: `TestQueryWithNoiseWaitsForTheAgentsOfThoseThatHaveJoined`, `TestQueryThatCannotRunEndsWithItsReason`, `TestQueryWaitsForTheReturnOfAHospitalThatHasJoined`,
 `TestCorrectionOfTheAgreedTimeDoesNotEndTheWaitForJoins`, `TestOverlappingQueriesCannotEachHoldACommonHospital` and `TestReleaseEndsAnOverlappingExactQuery`.

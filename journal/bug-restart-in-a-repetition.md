@@ -38,6 +38,16 @@ If the agent's directory is restored as well, from between its check-in and that
 The file is encrypted like the held update, and erased with the round's result. Whoever opens it has the workstation's key, and so also has the held update beside it. The further gain is that workstation's pair seeds for one round, which a faulty workstation has too.
 Under `differential` nothing is stored.
 
+## Follow-ups
+
+A model's reading and trials of this change found two faults.
+
+| Symptom | Cause and fix | Test, which failed before |
+|---|---|---|
+| A restored check-in was sent again after its first masking | A quorum that had lost the roster could admit it again. `Mask` refuses the new roster, so the workstation would count as a dropout, whose mask key is released, and the lost history may have released its other secret. Only the validators' `last-release.json` prevented that. A file with a roster now sends no check-in. A copy of the file from before the masking still does | `workstation.TestRestoredCheckInIsSentOnlyBeforeItsFirstMasking` |
+| With a `training_time`, a restarted agent logged that an applied update "was never applied" | It holds the file on seeing the repetition's task, and that round can end before it enters it. It now checks that round's result and its credit first. The test sets up this state directly, and the trial was not repeated | `agent.TestUpdateThatAnEarlierProcessHasAppliedIsDroppedWithoutAWarning` |
+
 ## Left
 
 Only the agent has the update, so one that is down for all of the repetition's check-in or uploads loses the step. So does one that restarts with another executable after its check-in, because that could round differently.
+`agent.TestAgentThatIsDownForARepetitionKeepsItsStep` expects the first failure.

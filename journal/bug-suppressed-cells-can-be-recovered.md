@@ -15,8 +15,23 @@ To hide from a reader of all other rows whether s is 1 or 2, each export that is
 So an export for (K, 2), (f + 1, m) is possible for (K, 2), (f, m + 1), and by induction for every division of the sexes. An interval that always holds f must then span them all.
 The proof uses only which exports are possible, so it covers random rounding. An interval that may miss escapes it, and that is `differential`.
 
-Means, quantiles and curves keep their own rounding. A mean is a second question about the same rows, so the same induction applies to its sum.
-Quantiles from the cells' bands would be safe, but uncertain by 9 ranks for each bin, and were not built.
+A mean is a second question about the same rows, so the same induction applies to its sum.
+
+**Fixed for quantiles.** They followed from the bands of running totals, whose edges moved with a small bin. With such a bin they now follow from the published bands alone,
+so a histogram's export is the same for each size (`answer.TestQuantilesAreTheSameForEachSizeOfASmallBin`, which failed before).
+The cost is a wider interval. The median age of 5,000 patients in bins of a year is 60 to 64 instead of 62 to 63. That of 160 or 1,000 has no estimate in such bins, and keeps it in bins of 10 years.
+
+**Failed attempt for survival curves.** A Kaplan-Meier curve from the cells' bands was computed for 61 monthly bins, and its point after 25 months compared with today's.
+No safe export is narrower than the last column, because one that is the same for each size of each small cell must hold the curves of all those sizes.
+
+| Patients | Today | From the bands | Sizes 1 and 9 in the small cells alone |
+|---|---|---|---|
+| 200 | 0.44 to 0.52 | 0.18 to 0.93 | 0.21 to 0.93 |
+| 1,000 | 0.51 to 0.53 | 0.29 to 0.75 | 0.35 to 0.67 |
+| 5,000 | 0.5295 to 0.5325 | 0.47 to 0.58 | 0.53 |
+
+So a curve either can determine a small cell, or says almost nothing for a usual cohort. Curves keep their rounding, as does a total beside a histogram,
+and `answer.TestCurvesAndTotalsDoNotDetermineASmallBin` expects both failures.
 
 | Option, on paper | Result |
 |---|---|

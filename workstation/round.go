@@ -127,7 +127,7 @@ func (round *Round) CheckIn(ctx context.Context, sampleCount uint32) error {
 
 func (round *Round) submitCheckIn(ctx context.Context, sampleCount uint32) error {
 	request, err := round.participation.MakeCheckIn(rand.Reader, sampleCount)
-	if round.hasMaskedUpdate() {
+	if round.hasMaskedUpdate() || round.hasStoredRoster() {
 		return err // The roster holds the check-in.
 	}
 	if err != nil {

@@ -120,6 +120,18 @@ func (round *Round) RestoreCheckIn(
 	return stored.Request.CheckIn.SampleCount, round.participation.RestoreCheckIn(random, stored.Request)
 }
 
+// hasStoredRoster reports whether any process has masked with the stored check-in. A ledger that has lost that roster
+// would admit the check-in again, and release the other secret of the first upload when Mask refuses the new roster.
+func (round *Round) hasStoredRoster() bool {
+	binding := round.binding.Load()
+	if binding == nil {
+		return false
+	}
+	binding.mutex.Lock()
+	defer binding.mutex.Unlock()
+	return binding.Roster != wire.Digest{}
+}
+
 // getRoundingSource returns the randomness with which Mask encodes trained. It follows the roster's verification.
 func (round *Round) getRoundingSource(trained []byte) (io.Reader, error) {
 	binding := round.binding.Load()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -90,6 +91,23 @@ func TestStoredCheckInMasksNoOtherVector(t *testing.T) {
 		_, encodedErr := round.MaskEncoded(fillOnes)
 		if GetOutcome(maskErr) != OutcomeRefused || GetOutcome(encodedErr) != OutcomeRefused {
 			t.Errorf("other updates give the errors %v and %v, expected two refusals", maskErr, encodedErr)
+		}
+	})
+}
+
+// A ledger that has lost the roster would admit the check-in again, and then release the secret of a dropout.
+func TestRestoredCheckInIsSentOnlyBeforeItsFirstMasking(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCluster(t, 4, 1)
+		trained := trainModel(cluster.Model, 0.3)
+		_, store := cluster.maskWithStoredCheckIn(trained)
+		for index, isExpected := range []bool{true, false} {
+			previousCount := len(cluster.listReceivers(protocol.SubmitCheckIn))
+			err := requireValue(cluster.restoreRound(trained, store[index])).CheckIn(t.Context(), testSampleCount)
+			if isSent := len(cluster.listReceivers(protocol.SubmitCheckIn)) > previousCount; isSent != isExpected ||
+				err != nil {
+				t.Errorf("content %d: isSent=%t with error %v, expected %t", index, isSent, err, isExpected)
+			}
 		}
 	})
 }

@@ -202,6 +202,7 @@ func (agent *agent) waitForTask(ctx context.Context, minNumber uint64) (*worksta
 		task, err := agent.client.WaitForTask(ctx, minNumber)
 		agent.recordHistoryCheck()
 		if err == nil {
+			agent.saveTaskBudget(task)
 			agent.recordStudyState(agent.describeTask(task))
 			return task, nil
 		}

@@ -25,6 +25,7 @@ const configVersion = 1
 //	config.toml, identity.key, genesis.json
 //	trust.json         the verified epochs, the validators' addresses and the checkpoints of the last receipts
 //	privacy-budget.json  what the workstation has spent under differential privacy; never restore an older one
+//	task-budget.json     the privacy budget of the latest task, for `workstation status`
 //	tasks.json         the failing background tasks; usually absent
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	held-update        encrypted: an update whose round may be repeated

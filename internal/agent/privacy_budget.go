@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -58,7 +59,37 @@ func (directory Directory) RefreshBudget(
 	case recorded != nil && recorded.Delta == budget.Delta && recorded.SpentEpsilon > budget.SpentEpsilon:
 		return recorded, nil // The file is from a backup.
 	}
+	latest := directory.GetStudyDirectory(study).loadTaskBudget()
+	if latest.Delta == budget.Delta && latest.SpentEpsilon >= budget.SpentEpsilon {
+		budget.MaxEpsilon, budget.RemainingRoundCount = latest.MaxEpsilon, latest.RemainingRoundCount
+	}
 	return &budget, nil
+}
+
+func (directory Directory) getTaskBudgetPath() string { return directory.joinPath("task-budget.json") }
+
+// loadTaskBudget returns the budget of the study's latest task, or zero if the file is absent or damaged.
+func (directory Directory) loadTaskBudget() (budget workstation.PrivacyBudget) {
+	content, err := os.ReadFile(directory.getTaskBudgetPath())
+	if err != nil || json.Unmarshal(content, &budget) != nil {
+		return workstation.PrivacyBudget{}
+	}
+	return budget
+}
+
+// saveTaskBudget lets RefreshBudget state a limit that a vote or a quorum's restore has changed since the last charge.
+func (agent *agent) saveTaskBudget(source *workstation.Task) {
+	budget := source.GetPrivacyBudget()
+	if budget == nil || *budget == agent.Directory.loadTaskBudget() {
+		return
+	}
+	content, err := json.Marshal(budget)
+	if err == nil {
+		err = durable.ReplaceFile(agent.Directory.getTaskBudgetPath(), content, 0o600)
+	}
+	if err != nil {
+		agent.logger.Warn("cannot record the study's budget", "error", err)
+	}
 }
 
 // loadAccountant keeps the budget apart from trust.json, which the agent drops if it is damaged.

@@ -77,6 +77,29 @@ func TestLedgerFollowsTheAgentsBudgets(t *testing.T) {
 	}
 }
 
+// The agent's last charge was under max_rho=0.08, an increase that the ledger has lost in a quorum's restore.
+func TestRefreshedBudgetHasTheLimitOfTheCurrentTask(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const maxRho = 3 * differential.One / 100
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+			settings.Privacy, settings.PrivacyUnit = membership.PrivacyDifferential, differential.Workstation
+			settings.ClipNorm, settings.NormLimit, settings.NoiseSurvivorFraction = 1, 0, differential.One/2
+			settings.RoundRho, settings.MaxRho = maxRho/3, maxRho
+		})
+		const state = `{"studies":{"default":{"privacy_unit":"workstation","spent_rho":"0.03","round_rho":"0.01",` +
+			`"max_rho":"0.08","delta":1e-5}},"total_rho":"0.03"}`
+		directory := cluster.getDirectory(0)
+		requireNoError(t, os.WriteFile(directory.getAccountantPath(), wire.AddChecksum([]byte(state)), 0o600))
+		cluster.startAgent(0)
+		cluster.waitForRecord(0, 1, workstation.OutcomeRefused, "")
+		actual, err := directory.RefreshBudget("default", nil)
+		expected := differential.FormatEpsilon(maxRho, differential.DefaultDelta)
+		if err != nil || actual.RemainingRoundCount != 0 || actual.MaxEpsilon != expected {
+			t.Errorf("the budget is %+v with error %v, expected max_epsilon=%g and no round", actual, err, expected)
+		}
+	})
+}
+
 func TestRefreshedBudgetHasTheChargesThatNoRecordStates(t *testing.T) {
 	directory := Directory(t.TempDir())
 	state := `{"studies":{"lung":{"privacy_unit":"workstation","spent_rho":"0.02"},` +

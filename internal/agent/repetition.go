@@ -151,9 +151,19 @@ func (agent *agent) dropOutdatedUpdate(ctx context.Context, source *workstation.
 	if agent.stored != nil && agent.stored.WasRepeated { // An earlier process has masked it for this repetition.
 		agent.held, agent.stored = agent.stored, nil
 	}
-	if agent.held != nil && !agent.canSubmitHeldUpdate(source) {
-		agent.dropUnappliedUpdate("the model or the trainer has changed")
+	if agent.held == nil || agent.canSubmitHeldUpdate(source) {
+		return
 	}
+	// The repetition of an earlier process can end before this one enters it.
+	if round := agent.held.Round; round < source.GetTaskNumber() {
+		result, err := agent.waitForResult(ctx, round)
+		if err == nil && result.IsModelApplied && agent.mayBeCredited(ctx, round) {
+			agent.held = nil
+			agent.removeHeldUpdate()
+			return
+		}
+	}
+	agent.dropUnappliedUpdate("the model or the trainer has changed")
 }
 
 func (agent *agent) dropUnappliedUpdate(reason string) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 	"tavora.example/fedledger/workstation"
 )
@@ -273,6 +275,47 @@ func TestRestartDuringARepetitionKeepsTheFinalizedStep(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAgentThatIsDownForARepetitionKeepsItsStep(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, stops := startRepetition(t)
+		stops[0]()
+		result := cluster.waitForRecord(1, 2, workstation.OutcomeFinalized, "").Result
+		cluster.startAgent(0)
+		cluster.waitForLog(0, "the update of a repeated round was never applied")
+		knownissue.ExpectFailure(t, "an agent that is down for a repetition loses its step", func() error {
+			if result.ContributionCount == len(stops) {
+				return nil
+			}
+			return fmt.Errorf("the repetition has %d updates, expected %d", result.ContributionCount, len(stops))
+		})
+	})
+}
+
+// A restarted agent holds the update once it sees the repetition's task, and that round can end before it enters it.
+func TestUpdateThatAnEarlierProcessHasAppliedIsDroppedWithoutAWarning(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, stops := startRepetition(t)
+		cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "")
+		stops[0]()
+		var log bytes.Buffer
+		options := Options{Directory: cluster.getDirectory(0), Stderr: &log}
+		configuration, err := options.Directory.LoadConfig()
+		requireNoError(t, err)
+		clientConfig, err := loadClientConfig(options, configuration)
+		requireNoError(t, err)
+		agent, err := newAgent(options, clientConfig)
+		requireNoError(t, err)
+		task, err := agent.waitForTask(t.Context(), 3)
+		requireNoError(t, err)
+		agent.held = &heldUpdate{Round: 2, WasRepeated: true}
+		agent.dropOutdatedUpdate(t.Context(), task)
+		agent.client.Close()
+		if agent.held != nil || bytes.Contains(log.Bytes(), []byte("never applied")) {
+			t.Errorf("held=%+v with the log %q, expected no update and no warning", agent.held, &log)
+		}
+	})
 }
 
 // runUntilRound1 runs the first agent until it exits by itself.

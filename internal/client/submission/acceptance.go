@@ -24,15 +24,13 @@ func (source *AcceptanceSource) getFirstAcceptance(opening *Opening) membership.
 	stated := opening.Acceptances.Get(source.Hospital, opening.Settings.GetPolicy())
 	hospitals := source.Founding.Hospitals
 	if first.Policy.Privacy == membership.PrivacyUndecided {
-		// Such a file cannot tell whether the ledger still added noise at the upgrade, or had replaced the key.
-		first.Policy = stated.Policy
-		hospitals = nil
+		hospitals = nil // Such a file cannot tell whether the key was replaced before the upgrade.
 	}
 	if index := membership.FindHospital(hospitals, source.Hospital); index >= 0 {
 		first.Key = hospitals[index].Key
 	} else {
 		hospital := opening.Hospitals[membership.FindHospital(opening.Hospitals, source.Hospital)]
-		first.Key = cmp.Or(stated.Key, hospital.Key)
+		first.Key = cmp.Or(source.ConfirmedKey, stated.Key, hospital.Key)
 	}
 	return first
 }
@@ -55,6 +53,9 @@ func (trust *Trust) CheckAcceptance(opening *Opening, source AcceptanceSource) e
 	pinned := trust.acceptance
 	if !pinned.IsSigned() {
 		pinned = source.getFirstAcceptance(opening)
+	} else if pinned.Signature == (identity.Signature{}) {
+		// Protocol 5 has also pinned the result of a vote for noise_ratio=0, which the hospital has not signed.
+		pinned.Policy = source.Founding.Settings.GetPolicy()
 	}
 	policy := opening.Settings.GetPolicy()
 	stated := opening.Acceptances.Get(source.Hospital, policy)

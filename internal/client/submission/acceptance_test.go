@@ -66,7 +66,13 @@ func TestQuorumCannotFakeOrReplayAnAcceptance(t *testing.T) {
 		"upgrade after the vote": {founding: withNoise, steps: []step{
 			{exact, &membership.Acceptance{Policy: undecided.GetPolicy()}, refused}, {exact, nil, refused},
 		}},
-		"upgrade without noise": {founding: withNoise, steps: []step{{exact, nil, ""}}},
+		"upgrade without noise": {founding: withNoise, steps: []step{
+			{exact, nil, refused}, {exact, sign(ownKey, exact, 1), ""},
+		}},
+		"founded without noise": {founding: membership.Settings{NoiseRatio: new(0.0)}, steps: []step{{exact, nil, ""}}},
+		"first opening with another key": {founding: withNoise, confirmedKey: ownKey.GetPublicKey(), steps: []step{
+			{exact, sign(otherKey, exact, 1), "hospital_key"}, {exact, sign(ownKey, exact, 1), ""},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			hospitals := []membership.Hospital{{Name: "own", Key: ownKey.GetPublicKey()}}
@@ -192,5 +198,22 @@ func TestConfirmedAcceptanceOutlastsASecondReplacementOfTheKey(t *testing.T) {
 	err := checkWithKey(NewTrust(committee, hospitals), keys[2])
 	if err == nil || !strings.Contains(err.Error(), "accept-privacy") {
 		t.Errorf("the refusal of a new workstation is %v, expected one that names accept-privacy", err)
+	}
+}
+
+// Protocol 5 has pinned the unsigned policy of the first opening if the genesis file had noise.
+func TestUnsignedPinAcceptsOnlyTheFoundingPolicy(t *testing.T) {
+	key := identity.NewKeyFromSeed(wire.Digest{1}).GetPublicKey()
+	hospitals := []membership.Hospital{{Name: "own", Key: key}}
+	committee := membership.NewCommittee(wire.Digest{3}, membership.FirstEpoch, hospitals)
+	opening := &Opening{Opening: protocol.Opening{
+		Domain: committee.GetDomain(1), Hospitals: hospitals,
+		Settings: membership.Settings{Privacy: membership.PrivacyExact},
+	}}
+	trust := NewTrust(committee, hospitals)
+	trust.acceptance = membership.Acceptance{Policy: opening.Settings.GetPolicy(), Key: key}
+	source := AcceptanceSource{Hospital: "own", Founding: &membership.Membership{Hospitals: hospitals}}
+	if err := trust.CheckAcceptance(opening, source); err == nil || !strings.Contains(err.Error(), "accept-privacy") {
+		t.Errorf("the refusal is %v, expected one that names accept-privacy", err)
 	}
 }

@@ -85,12 +85,52 @@ func (size protection) showChiSquare(statistic float64, degreeCount int, involve
 func (group *group) addHistogram() {
 	group.addCells(HistogramTable)
 	column := group.columns[0]
-	cumulativeCounts := make([]float64, column.CountLevels())
-	floats.CumSum(cumulativeCounts, group.getCounts()[:len(cumulativeCounts)])
+	counts := group.getCounts()[:column.CountLevels()]
+	cumulativeCounts := floats.CumSum(make([]float64, len(counts)), counts)
 	addRow := group.openTable("quantiles", []string{"quantile"}, "value")
 	for _, quantile := range group.question.Quantiles {
-		addRow([]string{query.FormatNumber(quantile)}, group.findQuantile(cumulativeCounts, quantile))
+		labels := []string{query.FormatNumber(quantile)}
+		if slices.ContainsFunc(counts, group.isSmall) {
+			addRow(labels, group.boundQuantile(counts, quantile))
+		} else {
+			addRow(labels, group.findQuantile(cumulativeCounts, quantile))
+		}
 	}
+}
+
+// boundQuantile replaces findQuantile if a bin is suppressed. It uses only the published bands of counts, because the
+// band of a running total has an edge from which a reader can subtract the other rows.
+func (group *group) boundQuantile(counts []float64, quantile float64) Value {
+	accumulate := func(getCount func(Value) float64) []float64 {
+		totals := make([]float64, len(counts))
+		for index, count := range counts {
+			totals[index] = getCount(group.getBand(count))
+		}
+		return floats.CumSum(totals, totals)
+	}
+	lows, highs, middles := accumulate(getLow), accumulate(getHigh), accumulate(getEstimate)
+	lastIndex := len(counts) - 1
+	if group.isSmall(lows[lastIndex]) {
+		return suppressed
+	}
+	// findBin takes the rows up to a bin from head, and the later ones from tail.
+	findBin := func(head, tail []float64) (index int) {
+		for index < lastIndex && head[index] < quantile*(head[index]+tail[lastIndex]-tail[index])*(1-0x1p-50) {
+			index++
+		}
+		return index
+	}
+	unprotected := *group
+	unprotected.protection = 0
+	value := unprotected.findQuantile(middles, quantile)
+	lowIndex, highIndex := findBin(highs, lows), findBin(lows, highs)
+	value.Low, value.High = group.columns[0].GetEdge(lowIndex), group.columns[0].GetEdge(highIndex+1)
+	// The middles of many sparse bins bias the estimate toward the middle of the range.
+	total := bandSum{low: lows[lastIndex], high: highs[lastIndex]}
+	if highIndex-lowIndex > 2 && total.getValue().IsSuppressed {
+		value.Estimate, value.IsSuppressed = math.NaN(), true
+	}
+	return value
 }
 
 // findQuantile returns the bins that hold the least value with that share of the rows at or below it. The estimate

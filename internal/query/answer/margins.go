@@ -12,7 +12,7 @@ import (
 // leave 1. The sum follows from published values, and so tells nothing more.
 func deriveMargins(tables []*Table) {
 	counts := slices.DeleteFunc(slices.Clone(tables), func(table *Table) bool {
-		// A histogram's quantiles have their own edges, so its many sparse bins would widen a total for no gain.
+		// The many sparse bins of a histogram would leave most totals without an estimate.
 		return !slices.Equal(table.Statistics, []string{"count"}) || table.Name == HistogramTable
 	})
 	slices.SortStableFunc(counts, func(left, right *Table) int { return cmp.Compare(len(left.Keys), len(right.Keys)) })

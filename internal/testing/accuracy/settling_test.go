@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/internal/testing/fedavg"
+	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // runSites applies one round, in which train changes the global tensors at each of four equal sites.
@@ -158,9 +159,15 @@ func TestHeadOfOneHospitalIsResolvedOrNeedsAVotedLimit(t *testing.T) {
 			squaredError += (value - before[index] - step) * (value - before[index] - step)
 			squaredNorm += step * step
 		}
-		if isRight := squaredError < 1e-4*squaredNorm && !average.IsInexact; isRight != test.isExpectedRight {
-			t.Errorf("%+v: the squared error is %g of %g with inexact=%t", test, squaredError, squaredNorm,
+		var err error
+		if !(squaredError < 1e-4*squaredNorm) || average.IsInexact {
+			err = fmt.Errorf("%+v: the squared error is %g of %g with inexact=%t", test, squaredError, squaredNorm,
 				average.IsInexact)
+		}
+		if !test.isExpectedRight {
+			knownissue.ExpectFailure(t, "a large step of f hospitals stays clipped", func() error { return err })
+		} else if err != nil {
+			t.Error(err)
 		}
 	}
 }

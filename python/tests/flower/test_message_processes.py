@@ -154,6 +154,24 @@ def test_client_that_no_supernode_can_run_keeps_its_process(source: str) -> None
     assert count_distinct_draws() == [1, *[2] * 7]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new process repeats the import")
+@pytest.mark.parametrize(
+    ("source", "is_notebook"),
+    [
+        ("adapter = Adapter(client.app)\nfedledger.run_trainer(lambda task: adapter.run_task(task))", False),
+        ("fedledger.run_trainer(Adapter(lambda context: client.instance.to_client()).run_task)", False),
+        ("fedledger.run_trainer(Adapter(client.app).run_task)", True),
+    ],
+    ids=["callback", "closure", "notebook"],
+)
+def test_import_time_seed_applies_to_an_app_in_one_process(source: str, is_notebook: bool) -> None:
+    Path("train.py").write_text(IMPORTS + source)
+    # Like a notebook, a script on the standard input cannot run again.
+    script = "-" if is_notebook else "train.py"
+    subprocess.run([sys.executable, script], input=IMPORTS + source, text=True, check=True, timeout=120)
+    assert count_distinct_draws()[1:5] == [1] * 4
+
+
 def test_named_instance_is_imported_once_for_all_tasks() -> None:
     Path("client.py").write_text(APP + "print(os.getpid(), file=open('imports', 'a'), flush=True)")
     adapter = Adapter("client:instance")
