@@ -228,6 +228,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A workstation took a policy and a key from its first opening](bug-upgrade-accepted-exact-for-all.md) | |
+| [`workstation status` counted the rounds of a lost budget](bug-status-kept-a-lost-budget.md) | |
 | [Validators on slow links repaired a liar's shards late](bug-slow-validators-repair-late.md) | |
 | [The pacer's estimate stayed low after a stall](bug-estimate-stays-low-after-a-stall.md) | |
 | [A long batch spent the last slot before the deadline](bug-long-batch-spends-the-last-slot.md) | |
