@@ -19,6 +19,7 @@ In a copy of that scenario with 13 validators and 10 MB, the time from the close
 ## Cost
 
 A slow validator may repair a head that a child then replaces, or whose sum nobody needs. That takes k shards of an idle downlink, and a later message of a source waits for one of them.
+By the code, a hung upload causes that too: its gateway holds the head's spare shards until the cutoff, and is no longer busy.
 
 ## Tests
 
@@ -31,4 +32,5 @@ It still does if the close follows the uploads at once, and after the close, and
 |---|---|
 | One validator sent 46.8 GB in the round with liars | It was the liar. It sent a wrong shard again after each refusal: 1,197 of 36.4 MB |
 | Waits of 51 and 37 s for a quorum, with 31 of 40 validators running | Not reproduced. The figure is the largest total of one validator in a round, and includes its own suspensions. The later run had two of 4 s, on contended hosts: one named only the reporter, and one 28 of its 30 peers |
-| A close of 7 s after the last certificate in `late-arrivals`, beside a withholding validator | Seen in two of four runs, and not in the two that were traced |
+| A close of 7 s after the last certificate in `late-arrivals`, beside a withholding validator | Seen in two runs before this fix, and in none of five traced ones. Not explained |
+| Two view changes in each first round | The traced one was in view 1, while the processes were still connecting |

@@ -32,6 +32,7 @@ Let L be the deadline plus 2·B, or plus B while another batch may follow. The g
 A false report that claims a fragment lowers D only by bytes that go to the liar. One that denies a fragment leaves D as it is. No step needs an honest or punctual relay.
 The batch in transit at the deadline so ends within B if another follows, and the last within 2·B. That leaves the third B for the repetition, as before.
 A delivered piece costs k fragments and removes n from D, so the spare time grows as soon as one piece fits.
+`gateway.TestLostPiecesLeaveTheBoundItsTimeForTheNextBatch` shows both limits with relays that forward nothing.
 
 The relay had two limits, which it keeps in another form:
 
@@ -68,6 +69,9 @@ One run each, in pairs at the same time on five shared cores. The links bind. Th
 | `relay-liars-late`: arrivals until 1 s before the deadline; three of ten relays lie in round 2 | 26.1, 25.6 | 10.9, 10.6 |
 | The same with 10 MB and four relays, of which three lie | 60.7, 69.8 | 27.5, 30.7 |
 | `ingest_s` of `relay-liars`, whose updates arrive at once | 13.2, 18.7 | 13.0, 15.3 |
+
+With [replacements](replacing-batches.md) too, three runs of `late-arrivals` had a `close_s` of 7.2 to 10.1, 9.1 to 11.6 and 21.5 to 22.7 s.
+The simulator then passed 440 generated schedules: 340 with `--relays` and members, standbys, a coalition or stalls, and 100 on rated links.
 
 ## Limits
 

@@ -10,6 +10,10 @@ var relayBugs = []bug{{
 	original: "spareTime -= batch.computeDirectTime()", replacement: "spareTime -= batch.computeDirectTime() / 2",
 	detectors: []string{"core/relay.TestNoRelayDelaysABatchBeyondTheTimeoutOrADirectDispersal"},
 }, {
+	name: "relays get the time of the next batch", file: "core/gateway/relay_owner.go",
+	original: " || deliverer.hasUndeliveredUpdate() {", replacement: " {",
+	detectors: []string{"core/gateway.TestLostPiecesLeaveTheBoundItsTimeForTheNextBatch"},
+}, {
 	name: "missing fragments are not replaced", file: "core/relay/relayed_batch.go",
 	original: "if isUrgent || !target.isDownlinkFull {", replacement: "if isUrgent {",
 	detectors: []string{"core/relay.TestOnlyMissingFragmentsAreSentDirectlyAndOnce"},
