@@ -19,7 +19,7 @@ A mean is a second question about the same rows, so the same induction applies t
 
 **Fixed for quantiles.** They followed from the bands of running totals, whose edges moved with a small bin. With such a bin they now follow from the published bands alone,
 so a histogram's export is the same for each size (`answer.TestQuantilesAreTheSameForEachSizeOfASmallBin`, which failed before).
-The cost is a wider interval. The median age of 5,000 patients in bins of a year is 60 to 64 instead of 62 to 63. That of 160 or 1,000 has no estimate in such bins, and keeps it in bins of 10 years.
+The cost is a wider interval. The median age of 5,000 patients in bins of a year is 60 to 64 instead of 62 to 63. That of 1,000 is 56 to 67, and that of 160 is 40 to 84, both without an estimate, so the dashboard shows only "suppressed". In bins of 10 years, all three keep their intervals and have an estimate.
 
 **Failed attempt for survival curves.** A Kaplan-Meier curve from the cells' bands was computed for 61 monthly bins, and its point after 25 months compared with today's.
 No safe export is narrower than the last column, because one that is the same for each size of each small cell must hold the curves of all those sizes.

@@ -14,6 +14,7 @@ The ledger's rules are unchanged, because the upgrade's result is part of existi
 Until then the ledger counts its workstations as absent. A new workstation of a later hospital refuses an acceptance by a key that precedes its `hospital_key`.
 
 **Tests.** `submission.TestUnsignedPinAcceptsOnlyTheFoundingPolicy`, and two cases of `TestQuorumCannotFakeOrReplayAnAcceptance`.
+On real processes, four hospitals of 1aee754 voted for `noise_ratio=0` and upgraded. Each agent's log then named `accept-privacy exact`, and it was credited after that command.
 
 ## What no rule can do
 
