@@ -20,12 +20,12 @@ Pieces were only in memory. A wiped validator fetched the kept tensors again for
 - With a server optimizer, a process that has missed two models in a row gets the state too, and then follows the aggregates. It used to start another whole model in each round.
 - An update routes at most 128 untried artifacts, and not each of thousands of retained ones.
 
-**Results.** One run each. In the trial, member and validator are credited in the first round after the outage, with at most 1 MB. The others start without any model, and are killed during the download.
+**Results.** In the trial, member and validator are credited in the first round after the outage, with at most 1 MB. The runs below start without any model, and are killed during the download.
 
 | Run | Model | Link, round | Downloaded |
 |---|---|---|---|
 | A member, real processes | 1,000 MB | 100 Mbit/s, 20 s | 1,036 MB with headers |
-| A validator with 16 retained models, real processes | 1,000 MB | 100 Mbit/s, 20 s | 1,309 MB. The machine's load was over 700 before the kill, so the disk probably lagged; that was not isolated |
+| A validator with 15 retained models, real processes | 1,000 MB | 100 Mbit/s, 20 s | 1,040 MB. An earlier run at a load of 700 took 1,309 MB, probably because the disk lagged; that was not isolated |
 | The downloader in virtual time | 1,999 MB | 10 Mbit/s, 3 minutes | 2,078 MB in 10 rounds |
 
 **Cost.** A slow download writes its pieces once more, and they take at most twice the largest artifact on the disk, for an hour after their last use. A model with kept ranges is hashed at its end, not while it arrives.

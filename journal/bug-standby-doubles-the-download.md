@@ -23,6 +23,11 @@ the standby asks validators for the remaining pieces only. A gateway that return
 **Result.** In one run of 21 hospitals with standbys, the members on 3 Mbit/s served the model 12.6 to 13.0 s after the three results, with their downlinks 91 to 94% busy.
 The standbys had it after 13.8 to 14.7 s, the last beside a validator that withheld data.
 
+At 100 million parameters on 55 machines, the last standby was still 14 to 35 s behind the last member. A trace at a third of that size showed up to 183 answers for 130 pieces:
+the downloader checked one answer of a source at a time, dropped the next one from the local network, and asked again after a second. A source may now have six checks. In one run each, validators' standbys then took 2.0 to 2.3 s instead of 8.5 to 12.2.
+A test of that change also showed that a gateway turned to the whole model if the validators were still storing the aggregate. It now believes them for 10 s, and asks twice a second.
+
 **Cost.** One connection inside the hospital. The gateway keeps a finished aggregate for 5 s, and encodes each piece again for the standby.
 
-**Tests.** `light.TestHospitalDownloadsEachModelOnce`, `light.TestLyingStandbyCostsItsMemberOneTimeoutOnce`.
+**Tests.** `light.TestHospitalDownloadsEachModelOnce`, `light.TestLyingStandbyCostsItsMemberOneTimeoutOnce`, `light.TestBusyStandbyGetsEachPieceOnce`,
+`light.TestStandbyFollowsTheAggregateThatValidatorsAreStillStoring`.

@@ -1,6 +1,7 @@
 package light_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -199,4 +200,47 @@ func TestLyingStandbyCostsItsMemberOneTimeoutOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The validator's next answer arrives before the standby has verified the last one.
+func TestBusyStandbyGetsEachPieceOnce(t *testing.T) {
+	t.Parallel()
+	const pieceCount = 16
+	cluster := nodetest.NewClusterOfSize(t, validatorCount, 1, 5*downloadParameterCount)
+	standby := cluster.Validators[1].AddStandby()
+	cluster.RunFor(time.Second)
+	standby.ExtraWorkTimes = map[wire.Kind]time.Duration{wire.KindArtifact: 100 * time.Millisecond}
+	answerCount := 0
+	addFault(cluster, cluster.Validators[1], standby, func(envelope *nodetest.Envelope) {
+		if envelope.Message.Kind == wire.KindArtifact && len(envelope.Message.Body) > 0 {
+			answerCount++
+		}
+	})
+	delay := waitForStoredModel(cluster, standby, cluster.RunRound(cluster.Workstations...).ModelDigest)
+	if answerCount != 1+pieceCount || delay > 1500*time.Millisecond {
+		t.Errorf("the model takes %v and %d answers, expected at most 1.5s, the index and %d pieces",
+			delay, answerCount, pieceCount)
+	}
+}
+
+func TestStandbyFollowsTheAggregateThatValidatorsAreStillStoring(t *testing.T) {
+	t.Parallel()
+	test := newStandbyTest(t, true)
+	var storedAt time.Duration
+	for _, validator := range test.Validators[:validatorCount] {
+		addFault(test.Cluster, validator, test.member, func(envelope *nodetest.Envelope) {
+			if envelope.Message.Kind == wire.KindArtifact {
+				if storedAt = cmp.Or(storedAt, test.Elapsed+2*time.Second); test.Elapsed < storedAt {
+					postponeAnswers(envelope)
+				}
+			}
+		})
+	}
+	addFault(test.Cluster, test.member, test.standby, falsifyAnswers(
+		func(_ *nodetest.Envelope, answer *artifact.Answer) {
+			if !answer.Request.IsPacked {
+				t.Fatalf("the standby has sent %+v, expected requests for the aggregate only", answer.Request)
+			}
+		}))
+	waitForStoredModel(test.Cluster, test.standby, test.RunRound(test.others...).ModelDigest)
 }

@@ -6,6 +6,7 @@ import (
 	"hash"
 	"slices"
 	"sync"
+	"time"
 
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/transfer"
@@ -27,8 +28,8 @@ type download struct {
 	isSkipped map[identity.PublicKey]bool
 	// isRejected marks the sources that have sent wrong data, or have not supplied the pieces of their own index.
 	isRejected map[identity.PublicKey]bool
-	// checking holds the number that each source has answered, while a worker verifies it.
-	checking map[identity.PublicKey]int
+	// checking holds the numbers that each source has answered, while workers verify them.
+	checking map[identity.PublicKey][]int
 	// assembly is nil until an index is selected.
 	assembly *assembly
 	// passCount counts how often all sources have failed since the last piece, and sentCount the requests since then.
@@ -36,6 +37,18 @@ type download struct {
 	isPassEnded          bool
 	// deniedPassCount counts the passes after which the artifact seemed lost, and not only out of reach.
 	deniedPassCount int
+	// Until arrivalDeadline, a source is believed if it states that the artifact is arriving.
+	arrivalDeadline time.Time
+}
+
+// isAwaitingArrival reports whether a source is believed to have the artifact soon.
+func (download *download) isAwaitingArrival(now time.Time) bool {
+	for _, denial := range download.denials {
+		if denial.IsArriving && now.Before(download.arrivalDeadline) {
+			return true
+		}
+	}
+	return false
 }
 
 // assembly collects the pieces of one index.
@@ -60,7 +73,7 @@ func newDownload(digest wire.Digest, isPacked bool) *download {
 		request: Request{Digest: digest, IsPacked: isPacked, Number: IndexNumber},
 		votes:   map[identity.PublicKey]*pieceIndex{}, denials: map[identity.PublicKey]*Answer{},
 		isSkipped: map[identity.PublicKey]bool{}, isRejected: map[identity.PublicKey]bool{},
-		checking: map[identity.PublicKey]int{},
+		checking: map[identity.PublicKey][]int{},
 	}
 }
 
@@ -119,7 +132,7 @@ func (download *download) listItems(plan *Plan, pieceCount int) (items []transfe
 	assembly := download.assembly
 	for _, key := range plan.Sources {
 		switch {
-		case download.isSkipped[key] || download.isRejected[key]:
+		case download.isSkipped[key] || download.isRejected[key] || len(download.checking[key]) >= windowSize:
 		case download.votes[key] == nil:
 			others = append(others, key)
 		case assembly != nil && download.votes[key] == assembly.pieceIndex:
@@ -174,8 +187,8 @@ func (download *download) newItem(number, pieceBytes int, sources []identity.Pub
 }
 
 func (download *download) isChecking(number int) bool {
-	for _, other := range download.checking {
-		if other == number {
+	for _, numbers := range download.checking {
+		if slices.Contains(numbers, number) {
 			return true
 		}
 	}
@@ -183,7 +196,7 @@ func (download *download) isChecking(number int) bool {
 }
 
 // endPass is called when no source delivers. The index with the most votes is then selected, or replaced by another.
-func (download *download) endPass(plan *Plan) (isChanged bool) {
+func (download *download) endPass(plan *Plan, now time.Time) (isChanged bool) {
 	download.sentCount = 0
 	if assembly := download.assembly; assembly != nil {
 		voteCount := download.countVotes(assembly.pieceIndex)
@@ -204,8 +217,8 @@ func (download *download) endPass(plan *Plan) (isChanged bool) {
 	}
 	denialCount := 0
 	for _, denial := range download.denials {
-		// The only source is the hospital's other gateway, which another route would not relieve.
-		if !denial.IsArriving || len(plan.Sources) > 1 {
+		// A single source is the hospital's other gateway, which another route would not relieve.
+		if !denial.IsArriving || len(plan.Sources) > 1 && !now.Before(download.arrivalDeadline) {
 			denialCount++
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	maxStoredArtifactCount = maxBegunCount + 1
 	// retryInterval spaces the requests for artifacts that no source has.
 	retryInterval = 500 * time.Millisecond
+	// arrivalTimeout covers the sources' write of a new artifact, which is no reason to take a costlier route.
+	arrivalTimeout = 10 * time.Second
 )
 
 // Holder stores the artifacts of a Downloader. Cache implements it.
@@ -90,7 +92,7 @@ type Downloader struct {
 	// lastSource has supplied the last artifact of one piece, so it is asked first for the next.
 	lastSource identity.PublicKey
 	// progressAt is when a source last delivered, or stated that the artifact is arriving at it.
-	progressAt, retryAt time.Time
+	progressAt, retriedAt time.Time
 	// receivedBytes is the size in which all verified pieces have traveled.
 	receivedBytes int
 	finished      finishedDownload
@@ -147,9 +149,13 @@ func (downloader *Downloader) Update(plan Plan) {
 	current := slices.MinFunc(needed, func(left, right *download) int { return left.passCount - right.passCount })
 	downloader.current = current
 	now := downloader.Host.Now()
-	if current.isPassEnded && !now.Before(downloader.retryAt) {
+	interval := downloader.TimeoutFactor.Scale(retryInterval)
+	if !current.isAwaitingArrival(now) {
+		interval *= time.Duration(len(plan.Sources))
+	}
+	if current.isPassEnded && now.Sub(downloader.retriedAt) >= interval {
 		current.beginPass()
-		downloader.retryAt = now.Add(downloader.TimeoutFactor.Scale(retryInterval) * time.Duration(len(plan.Sources)))
+		downloader.retriedAt = now
 	}
 	currentItems := current.listItems(&plan, windowSize)
 	items := slices.Clone(currentItems)
@@ -195,6 +201,8 @@ func (downloader *Downloader) listDownloads() (needed []*download) {
 			isPacked := slices.Contains(plan.Aggregates, digest) ||
 				plan.hasStep(func(step protocol.ModelStep) bool { return step.Aggregate == digest })
 			downloader.downloads[digest] = newDownload(digest, isPacked)
+			timeout := downloader.TimeoutFactor.Scale(arrivalTimeout)
+			downloader.downloads[digest].arrivalDeadline = downloader.Host.Now().Add(timeout)
 		}
 		needed = append(needed, downloader.downloads[digest])
 	}
@@ -224,7 +232,7 @@ func (downloader *Downloader) updatePass(current *download, items []transfer.Ite
 	sourceCount := len(downloader.plan.Sources)
 	isDelivering := len(items) == 0 || len(current.checking) > 0 || isAwaiting && current.sentCount <= sourceCount ||
 		current.assembly != nil && current.assembly.isRestoring()
-	if !isDelivering && sourceCount > 0 && current.endPass(&downloader.plan) {
+	if !isDelivering && sourceCount > 0 && current.endPass(&downloader.plan, downloader.Host.Now()) {
 		downloader.RequestUpdate(0)
 	}
 }
@@ -300,18 +308,23 @@ func (downloader *Downloader) handleIndex(download *download, from identity.Publ
 	}
 }
 
-// checkAnswer runs check outside the event loop, for one answer of a source at a time, and then use if it has passed.
+// checkAnswer runs check outside the event loop, and then use if it has passed. A source on the local network answers
+// again before its last answer is checked, so each may have windowSize checks.
 func (downloader *Downloader) checkAnswer(
 	download *download, from identity.PublicKey, number int, check func() error, use func(),
 ) {
-	if _, isChecking := download.checking[from]; isChecking {
+	if numbers := download.checking[from]; len(numbers) >= windowSize || slices.Contains(numbers, number) {
 		return
 	}
-	download.checking[from] = number
+	download.checking[from] = append(download.checking[from], number)
 	downloader.Host.Go(func() func() {
 		err := check()
 		return func() {
-			delete(download.checking, from)
+			isChecked := func(other int) bool { return other == number }
+			download.checking[from] = slices.DeleteFunc(download.checking[from], isChecked)
+			if len(download.checking[from]) == 0 {
+				delete(download.checking, from)
+			}
 			downloader.RequestUpdate(0)
 			if err != nil {
 				downloader.rejectSource(download, from, err)

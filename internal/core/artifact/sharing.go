@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -51,7 +52,9 @@ func (downloader *Downloader) isArriving(digest wire.Digest) bool {
 	isNeeded := slices.ContainsFunc(downloader.needed, func(other *download) bool {
 		return other.request.Digest == digest
 	})
-	isDelivered := len(downloader.needed) == 0 ||
+	// A validator that is still storing the artifact ends a pass, but states that it is about to have it.
+	silence := downloader.Host.Now().Sub(downloader.progressAt)
+	isDelivered := len(downloader.needed) == 0 || silence < downloader.TimeoutFactor.Scale(2*transfer.StallTimeout) ||
 		slices.ContainsFunc(downloader.needed, func(other *download) bool { return other.passCount == 0 })
 	return downloader.Holder.IsWriting(digest) ||
 		isDelivered && (isNeeded || slices.Contains(downloader.plan.Digests, digest))
