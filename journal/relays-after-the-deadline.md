@@ -72,9 +72,12 @@ One run each, in pairs at the same time on five shared cores. The links bind. Th
 
 With [replacements](replacing-batches.md) too, three runs of `late-arrivals` had a `close_s` of 7.2 to 10.1, 9.1 to 11.6 and 21.5 to 22.7 s.
 The simulator then passed 440 generated schedules: 340 with `--relays` and members, standbys, a coalition or stalls, and 100 on rated links.
+With two relays killed and one paused just after the deadline, then two liars and two members' gateways killed, then one more relay killed, three rounds closed after 21, 32 and 36 s instead of 106, 70 and 88 s.
 
 ## Limits
 
+- If every piece is lost, a batch takes one model longer than a direct one, as far as it has the spare time. A model's trial showed that with a gateway on 2 Mbit/s that corrupts its own pieces:
+  it held the close for 43 s instead of 31 to 42, and for 54 to 58 s with replacements. Two other shapes were no slower. That gateway is the liar, and can hold the phase for its whole H in either design, so nothing was changed.
 - A batch that starts less than a few pieces' time before the deadline sends directly until the phase is due, because another batch may follow.
 - One that starts more than B after the deadline goes directly.
 - A liar with one of the last pieces costs about 2 s: the timeout of the reports, and the piece.
