@@ -44,7 +44,7 @@ def read_table(
         raise DataError("the file is a spreadsheet or a ZIP archive, expected CSV or Parquet; save it as UTF-8 CSV")
     names = [*sources, id_column] if id_column else [*sources]
     if signature == b"PAR1":
-        frame = _read_parquet(path, names, needs_patient_ids=id_column is None)
+        frame = _read_parquet(path, names, id_column)
     else:
         reader = RowReader(_read_lines(path, encoding, has_noise), names, quoting, has_noise)
         positions = {find_column(reader.names, name) for name in names}
@@ -82,12 +82,17 @@ def _find_patient_ids(names: Iterable[str]) -> list[int]:
     return [position for position, name in enumerate(names) if _PATIENT_ID_PATTERN.fullmatch(name)][:1]
 
 
-def _read_parquet(path: Path, sources: Collection[str], *, needs_patient_ids: bool) -> pd.DataFrame:
+def _read_parquet(path: Path, sources: Collection[str], id_column: str | None) -> pd.DataFrame:
     try:
         with pyarrow.parquet.ParquetFile(path) as file:
             names = file.schema_arrow.names
             positions = {find_column(names, source) for source in sources}
-            positions.update(_find_patient_ids(names) if needs_patient_ids else ())
+            # simplify_array gives all cells of a nested column the same text.
+            is_nested = [pa.types.is_nested(getattr(kind, "storage_type", kind)) for kind in file.schema_arrow.types]
+            if id_column is None:
+                positions.update(position for position in _find_patient_ids(names) if not is_nested[position])
+            elif id_column and is_nested[find_column(names, id_column)]:
+                raise DataError(f"--id-column {id_column!r} has a nested type, expected a text or a number in each row")
             table = file.read([names[position] for position in sorted(positions)])
     except pa.ArrowInvalid as error:
         raise DataError(str(error)) from error
@@ -168,7 +173,7 @@ def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_i
 def _remove_repeats(
     frame: pd.DataFrame, id_position: int, has_noise: bool, *, is_named_by_option: bool = True
 ) -> pd.DataFrame:
-    """Keep the first row of each patient. Only --id-column requires an ID of each row."""
+    """Keep the first row of each patient. Without --id-column, a row needs no ID, and a noisy query only warns."""
     cells = list_cells(frame.iloc[:, id_position])
     indexes: dict[str, int] = {}
     patients = np.array([indexes.setdefault(text.strip(), len(indexes)) for text in cells.texts], int)[cells.codes]
@@ -178,12 +183,18 @@ def _remove_repeats(
         problem = f"has no {name!r} or that of an earlier row, expected one row for each patient"
         return _remove_rows(frame, is_missing | is_repeated, problem, has_noise)
     problem = f"has the {name!r} of an earlier row, expected one row for each patient; --id-column= omits this check"
-    return _remove_rows(frame, is_repeated & ~is_missing, problem, has_noise)
+    # Different patients may share a placeholder, or an ID that a spreadsheet has rounded.
+    fallback = f"such rows count as patients, unless you give --id-column={name!r}"
+    _report_rows(frame, is_repeated & ~is_missing, problem, fallback, has_noise)
+    return frame
 
 
 def _remove_rows(frame: pd.DataFrame, is_invalid: Array, problem: str, has_noise: bool) -> pd.DataFrame:
-    if not is_invalid.any():
-        return frame
-    problem = f"row {frame.index[is_invalid.argmax()]} {problem} (such rows: {is_invalid.sum()})"
-    report_problem(problem, "such rows are ignored", has_noise=has_noise)
-    return frame[~is_invalid]
+    _report_rows(frame, is_invalid, problem, "such rows are ignored", has_noise)
+    return frame[~is_invalid] if is_invalid.any() else frame
+
+
+def _report_rows(frame: pd.DataFrame, is_invalid: Array, problem: str, fallback: str, has_noise: bool) -> None:
+    if is_invalid.any():
+        problem = f"row {frame.index[is_invalid.argmax()]} {problem} (such rows: {is_invalid.sum()})"
+        report_problem(problem, fallback, has_noise=has_noise)

@@ -109,7 +109,7 @@ def _parse_options() -> argparse.Namespace:
         "--id-column",
         metavar="NAME",
         help="the column that identifies a patient, to detect repeats; empty for none (default: one with a name such "
-        "as patient_id or mrn)",
+        "as patient_id or mrn, whose repeats still count in a query with noise)",
     )
     parser.add_argument(
         "--check",

@@ -292,10 +292,30 @@ def test_column_of_patient_ids_detects_repeats_without_the_option(name: str) -> 
     content = f"weight,died,{name}\n70,0,7\n80,1,\n90,1,7\n80,1,\n"
     with pytest.raises(SystemExit, match=r"row 4 has the '.*' of an earlier row"):
         run_command(content, create_query())
-    assert run_command(content, create_query(has_noise=True))[2] == [3, 0]
     assert run_command(content, create_query(), "--id-column=")[2] == [4, 0]
-    content_bytes = encode_parquet(weight=[70, 80], died=[0, 0], **{name: [7, 7]})
-    assert run_command(content_bytes, create_query(has_noise=True))[2] == [1, 0]
+    with pytest.raises(SystemExit, match="of an earlier row"):
+        run_command(encode_parquet(weight=[70, 80], died=[0, 0], **{name: [7, 7]}), create_query())
+
+
+@pytest.mark.parametrize("text", ["1.23456E+11", "unknown"])
+def test_name_of_a_column_drops_no_patient_with_noise(text: str, caplog: pytest.LogCaptureFixture) -> None:
+    content = f"weight,died,patient_id\n70,0,{text}\n80,1,{text}\n"
+    assert run_command(content, create_query(has_noise=True))[2] == [2, 0]
+    assert "--id-column" in caplog.text
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+@pytest.mark.parametrize("ids", [[["A"], ["B"]], [{"value": "A"}, {"value": "B"}]], ids=["list", "struct"])
+def test_nested_column_is_no_patient_id(ids: list[Any], has_noise: bool) -> None:
+    content = encode_parquet(weight=[70, 80], died=[0, 0], mrn=ids)
+    assert run_command(content, create_query(has_noise))[2] == [2, 0]
+    with pytest.raises(SystemExit, match="--id-column 'mrn' has a nested type"):
+        run_command(content, create_query(has_noise), "--id-column=mrn")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal cells may be placeholders of different patients")
+def test_repeated_patient_counts_once_with_noise_without_the_option() -> None:
+    assert run_command("weight,died,patient_id\n70,0,7\n90,1,7\n", create_query(has_noise=True))[2] == [1, 0]
 
 
 def test_malformed_quotes_that_may_join_rows_are_refused_before_the_trainer_connects(
