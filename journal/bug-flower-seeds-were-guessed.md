@@ -26,7 +26,7 @@ Instances and closures keep one process with secret seeds, as in the last releas
 whose command line is not the trainer's, and of a script whose second run fails. A `ClientApp` then gets a warning.
 
 A model's trial found two regressions of the first version. A script's own code around `run_task` ran in each worker too, so a saved cursor advanced three times and a lock blocked each round.
-Such a script now keeps one process, with the warning. A named instance was imported twice, first only to learn its type. That first worker now serves all its messages, and is replaced after an interruption.
+Such a script now keeps one process, with the warning. A named instance was imported twice, first only to learn its type. That first worker now serves all its messages, [also after an interruption](bug-late-round-replaced-an-instance.md).
 The cases `callback` of `test_client_that_no_supernode_can_run_keeps_its_process` and `test_named_instance_is_imported_once_for_all_tasks` show them.
 
 ## Cost

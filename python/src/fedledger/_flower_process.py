@@ -6,6 +6,7 @@ the script may have configured the app. An instance of a client keeps one proces
 
 import logging
 import multiprocessing
+import os
 import pkgutil
 import sys
 import threading
@@ -23,6 +24,7 @@ from flwr.clientapp import ClientApp
 
 from fedledger._flower_app import FlowerClient, can_evaluate, find_client_fn
 from fedledger._flower_messages import MessageHandler, Reply, Request
+from fedledger._interruption import call_interruptibly, exchange_interruptibly
 from fedledger._random import seed_generators
 from fedledger._restart import find_start_options, has_command_line
 from fedledger._runner import run_trainer
@@ -47,6 +49,7 @@ class _AppDescription:
 
     is_instance: bool
     can_evaluate: bool
+    process_id: int
 
 
 class AppRunner:
@@ -79,6 +82,7 @@ class AppRunner:
             raise WorkerExitError(f"cannot load {name!r}: {error}") from None
         self._is_instance, self.can_evaluate = description.is_instance, description.can_evaluate
         self._start_worker, self._next_worker = start_worker, worker
+        self._process_id = description.process_id
         self._is_next_loaded = self._has_loaded = True
 
     def start_task(self, caller: FrameType) -> None:
@@ -113,13 +117,15 @@ class AppRunner:
         if self._start_worker is None:
             return None
         worker, is_loaded = self._next_worker, self._is_next_loaded
+        if self._is_instance and is_loaded and worker is not None and worker.is_running():
+            return self._call_instance(worker, task, request)
         self._next_worker, self._is_next_loaded = None, False
         if worker is None or not worker.is_running():
             worker, is_loaded = self._start_worker(), False
         try:
             worker.send_request(task, request)
             if not is_loaded:
-                worker.receive_reply()
+                self._process_id = worker.receive_reply().process_id
             self._has_loaded = True
             reply: Reply = worker.receive_reply()
         except BaseException as error:
@@ -134,6 +140,14 @@ class AppRunner:
         if _keeps_process(task, request, is_instance=self._is_instance):
             self._next_worker, self._is_next_loaded = worker, True
         else:
+            worker.wait_for_exit()
+        return reply
+
+    def _call_instance(self, worker: Worker, task: Task, request: Request) -> Reply:
+        """Keep the worker after an interruption, because its memory is the client's state."""
+        reply: Reply = exchange_interruptibly(worker, self._process_id, task, request)
+        if not _keeps_process(task, request, is_instance=True):
+            self._next_worker, self._is_next_loaded = None, False
             worker.wait_for_exit()
         return reply
 
@@ -173,7 +187,7 @@ def serve_named_app(name: str) -> NoReturn:
 
 def _serve_messages(handler: MessageHandler, *, is_instance: bool) -> NoReturn:
     assert TRAINER_CHANNEL is not None
-    TRAINER_CHANNEL.send_value(_AppDescription(is_instance, can_evaluate(handler.app)))
+    TRAINER_CHANNEL.send_value(_AppDescription(is_instance, can_evaluate(handler.app), os.getpid()))
     while _serve_message(TRAINER_CHANNEL, handler, is_instance=is_instance):
         del TRAINER_CHANNEL.request
     sys.exit(0)
@@ -184,7 +198,9 @@ def _serve_message(channel: Channel, handler: MessageHandler, *, is_instance: bo
     task, request = channel.request
     if is_instance:
         seed_generators()  # As in AppRunner.run_message.
-    reply = handler.handle_message(task, request)
+        reply = call_interruptibly(partial(handler.handle_message, task, request)) or Reply(request.state)
+    else:
+        reply = handler.handle_message(task, request)
     if reply.error is not None:
         # The class of the exception may be the app's, which the trainer must not import.
         cause = "".join(traceback.format_exception_only(reply.error)).strip()

@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 import fedledger
+from fedledger._runner import _RoundEnded
 from fedledger.flower import Adapter
 from file_task import create_task
 
@@ -219,3 +220,33 @@ def test_interruption_ends_the_processes_of_a_message() -> None:
     finally:
         signal.signal(signal.SIGURG, previous_handler)
     assert have_processes_ended()
+
+
+@pytest.mark.parametrize("late_action", ["evaluate", "fit"])
+def test_named_instance_keeps_its_process_after_a_late_round(late_action: str) -> None:
+    def interrupt_run(number: int, frame: Any) -> None:
+        raise _RoundEnded
+
+    action = f"""
+def run_action(name):
+    global STEP
+    if name == {late_action!r} and STEP == 1:
+        try:
+            os.kill({os.getpid()}, {signal.SIGURG.value})
+            time.sleep(600)
+        finally:
+            time.sleep(0.3)  # A second interruption would end the cleanup.
+            STEP = 2
+"""
+    Path("client.py").write_text(APP + action)
+    adapter = Adapter("client:instance")
+    previous_handler = signal.signal(signal.SIGURG, interrupt_run)
+    try:
+        with pytest.raises(_RoundEnded):
+            adapter.run_task(create_task(Path("input"), Path("output")))
+        signal.signal(signal.SIGURG, signal.SIG_IGN)
+        Path("client.py").write_text(APP)
+        adapter.run_task(create_task(Path("input"), Path("output"), _is_last=True))
+    finally:
+        signal.signal(signal.SIGURG, previous_handler)
+    assert read_step() == 2
