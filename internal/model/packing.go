@@ -47,14 +47,13 @@ func (encoding Encoding) countPackedCoordinates(spec TensorSpec, role tensorRole
 	return spec.CountElements() / minBlockLength * minBlockLength
 }
 
-// NewPacking depends on IsPacked and on the digits that encoding requests. Those of a fixed limit follow from no
-// measured need, so they end no packing.
+// NewPacking depends on IsPacked and on the digits that encoding requests.
 func (manifest *Manifest) NewPacking(encoding Encoding) (packing Packing) {
 	if !encoding.IsPacked {
 		return Packing{}
 	}
 	requests, requestedLength := manifest.listDigitRequests(encoding)
-	if encoding.NormLimit == 0 && !manifest.areDigitsFew(requestedLength) {
+	if !manifest.areDigitsFew(requestedLength) {
 		return Packing{} // The scale of a packed round has no room for their budgets.
 	}
 	roles := manifest.listRoles()

@@ -132,15 +132,15 @@ func TestUniformGarbageFailsTheNormTestOfAPackedRound(t *testing.T) {
 	}
 }
 
-// A depthwise convolution has many statistics for its few weights. Protocol 5 packed it under a fixed limit.
-func TestStatisticsDoNotEndThePackingUnderAFixedLimit(t *testing.T) {
+// The scale of a packed round has no room for the digits of that many statistics.
+func TestManyStatisticsEndThePackingUnderAFixedLimit(t *testing.T) {
 	statistics := slices.Repeat([]float64{1}, 1000)
 	manifest, _ := inferModel(buildFile(nil, newF32("weight", make([]float64, 1<<17)...),
 		newF32("norm.running_mean", statistics...), newF32("norm.running_var", statistics...)))
-	for _, hasErrorTallies := range []bool{false, true} {
+	for hasErrorTallies, expected := range map[bool]int{false: 1 << 17, true: 0} { // Protocol 5 has no such digits.
 		encoding := Encoding{NormLimit: 1, MemberCount: 4, IsPacked: true, HasErrorTallies: hasErrorTallies}
-		if count := manifest.NewPacking(encoding).CountPackedCoordinates(); count != 1<<17 {
-			t.Errorf("%+v packs %d coordinates, expected all weights", encoding, count)
+		if count := manifest.NewPacking(encoding).CountPackedCoordinates(); count != expected {
+			t.Errorf("%+v packs %d coordinates, expected %d", encoding, count, expected)
 		}
 	}
 }
