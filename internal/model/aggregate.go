@@ -86,14 +86,11 @@ func (manifest *Manifest) ApplyOptimizerInPlace(
 	}
 	weightStep, nextState := optimizer.newStep(current.OptimizerState, parameterCount)
 	steps := manifest.listSteps(globalTensors, encoding, budgets, scale)
-	factors := manifest.listFirstStepFactors(globalTensors, steps, aggregate, encoding)
 	for index, role := range manifest.listRoles() {
-		steps[index].resolution *= factors[index]
-		steps[index].overshoot *= factors[index]
 		if role == roleWeight {
 			steps[index].optimizer = weightStep
 		}
-		if steps[index].digits.arePresent() && test.Norm <= maxNorm && factors[index] == 1 {
+		if steps[index].digits.arePresent() && test.Norm <= maxNorm {
 			steps[index].exactUnit = steps[index].computeExactUnit(budgets, credited)
 		}
 	}

@@ -30,8 +30,6 @@ type Encoding struct {
 	AppliedRound uint64 `cbor:",omitempty"`
 	// Formats is the ledger's summary of the formats that the hospitals have reported with their levels.
 	Formats TensorFormats `cbor:",omitempty"`
-	// ReportedLevels is set after the close of a round without NormLevels, and has those of the next round.
-	ReportedLevels NormLevels `cbor:",omitempty"`
 	// HasErrorTallies is set from protocol 6 on, except under differential privacy.
 	HasErrorTallies bool `cbor:",omitempty"`
 	// PrivacyUnit is set under differential privacy. NormLimit is then clip_norm, for all tensors alike.

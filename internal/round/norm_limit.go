@@ -58,9 +58,6 @@ func (state *State) GetEncoding() model.Encoding {
 	encoding.Round = state.Domain.Round
 	if !state.Snapshot.IsBeforeProtocol6() {
 		encoding.AppliedRound = state.getCurrentModel().AppliedRoundCount + 1
-		if len(encoding.NormLevels) == 0 {
-			encoding.ReportedLevels = state.nextEncoding.Levels
-		}
 	}
 	return encoding
 }

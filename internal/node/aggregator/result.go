@@ -80,9 +80,8 @@ func (aggregator *Aggregator) publish() {
 		metricsEnd := manifest.GetUpdateLength(encoding.Metrics)
 		metricSums := model.SumMetrics(aggregate[manifest.GetUpdateLength(nil):metricsEnd])
 		test := model.NewNormTest(model.ComputeNorm(aggregate), closure.Budget, closure.Roster.MaskLayerCount)
-		isScaled := manifest.IsFirstStepScaled(current.Model, aggregate, encoding, closure.Weight)
 		next, isApplied := manifest.ApplyOptimizerInPlace(optimizer, current, aggregate, encoding, closure.Weight, test)
-		isInexact := isApplied && (isScaled || manifest.IsInexact(aggregate, encoding, closure.Weight))
+		isInexact := isApplied && manifest.IsInexact(aggregate, encoding, closure.Weight)
 		return func() {
 			result.MetricSums = metricSums
 			result.AggregateNorm = test.Norm

@@ -83,13 +83,9 @@ func (average *EncodedAverage) ApplySequence(sequence iter.Seq[TrainedModel]) ([
 				average.listReports(models, clippings), identity.GetThreshold(average.HospitalCount))
 		}
 		if !isRepeated {
-			if len(encoding.NormLevels) == 0 {
-				encoding.ReportedLevels = average.adaptive.Levels
-			}
-			average.IsInexact = average.Manifest.IsInexact(aggregate, encoding, credited) ||
-				average.Manifest.IsFirstStepScaled(average.Model, aggregate, encoding, credited)
 			average.TrainingState, _ = average.Manifest.ApplyOptimizer(average.Optimizer, average.TrainingState,
 				aggregate, encoding, credited, model.NormTest{IsPassed: true})
+			average.IsInexact = average.Manifest.IsInexact(aggregate, encoding, credited)
 			average.AppliedCount++
 			average.AppliedEncoding = encoding
 			return clippings, nil

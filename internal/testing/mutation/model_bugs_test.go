@@ -76,10 +76,6 @@ var modelBugs = []bug{{
 	original: "len(smallStepReports) >= threshold && ", replacement: "",
 	detectors: []string{"round.TestDigitsOfIntermittentTensorsAreBoundedUnlessAnHonestHospitalNeedsThem"},
 }, {
-	name: "a first step is not scaled to the reports", file: "model/first_step.go",
-	original: "if squaredNorm > 1 {", replacement: "if squaredNorm < 0 {",
-	detectors: []string{"testing/accuracy.TestFaultyWorkstationCannotOverwriteASmallTensorInTheFirstRound"},
-}, {
 	name: "an unresolved value is not flagged", file: "model/error_tally.go",
 	original: "tallies[0] = 1", replacement: "tallies[0] = 0",
 	detectors: []string{"model.TestRoundIsFlaggedIfItLosesASmallValue"},

@@ -40,16 +40,7 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 	}
 	optimizer := study.settings.GetOptimizer()
 	next, isApplied := manifest.ApplyOptimizer(optimizer, current, round.sum, encoding, credited, test)
-	// The log does not state the reported levels, which limit a first step. They must be in the workstations' range.
-	for _, level := range round.listReportableLevels() {
-		if len(encoding.NormLevels) == 0 && wire.HashBytes(next.Model) != result.ModelDigest {
-			encoding.ReportedLevels = model.NormLevels{level}
-			next, _ = manifest.ApplyOptimizer(optimizer, current, round.sum, encoding, credited, test)
-		}
-	}
-	isInexact := manifest.IsInexact(round.sum, encoding, credited) ||
-		manifest.IsFirstStepScaled(current.Model, round.sum, encoding, credited)
-	if isInexact = isApplied && isInexact; result.IsInexact != isInexact {
+	if isInexact := isApplied && manifest.IsInexact(round.sum, encoding, credited); result.IsInexact != isInexact {
 		world.fail("result is %+v, expected inexact=%t", result, isInexact)
 	}
 	var expectedState wire.Digest
@@ -63,19 +54,4 @@ func (history *history) computeNextModel(round *roundHistory) (nextModel []byte,
 		world.fail("result is %+v, expected the optimizer state %v", result, expectedState)
 	}
 	return next.Model, isApplied
-}
-
-// listReportableLevels returns the levels between those of the real encoder's updates and the norm 1, from which the
-// ledger's rule starts.
-func (round *roundHistory) listReportableLevels() (levels model.NormLevels) {
-	lowest, highest := model.UnitNormLevel, model.UnitNormLevel
-	for _, clipping := range round.clippings {
-		if level := clipping.Levels.GetLevel(0); level != 0 {
-			lowest, highest = min(lowest, level), max(highest, level)
-		}
-	}
-	for level := lowest; level <= highest && len(round.clippings) > 0; level++ {
-		levels = append(levels, level)
-	}
-	return levels
 }
