@@ -237,7 +237,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [With noise, the rows decided how quotes were read](bug-rows-decided-the-quoting.md) | |
 | [A sign-on session outlasted its user's membership by 8 hours](bug-sign-on-outlasted-the-group.md) | |
 | [A validator that missed its departure kept its share key](bug-isolated-validator-kept-its-share-key.md) | |
-| [Under a fixed limit, the digits of statistics ended the packing](bug-fixed-digits-ended-the-packing.md) | |
+| [Packing under a fixed limit took variances to 0](bug-fixed-digits-ended-the-packing.md) | |
 | [Several rows of one patient counted unless an option named the ID column](bug-repeated-patients-needed-an-option.md) | |
 | [The metrics `val` and `val/acc` ended the MLflow tracker](bug-mlflow-file-store-names.md) | |
 | [The macOS wheel's tag ignored the toolchain](bug-macos-wheel-tag.md) | |
@@ -290,7 +290,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [An unmasked update outlasted the next start](bug-held-update-in-plaintext.md) | |
 | [A tensor that at most f hospitals train got 5% of its step](bug-head-of-one-hospital-was-clipped.md) | |
 | [The first round turned shared Adam moments into 0](bug-first-round-lost-adam-moments.md) | |
-| [In a model's first round, one faulty workstation could overwrite a small tensor](bug-first-limits-follow-the-values.md) | |
+| [In a model's first round, one faulty workstation can overwrite a small tensor](bug-first-limits-follow-the-values.md) | |
 | [A crash before a repeated round dropped a finalized update](bug-crash-dropped-a-held-update.md) | |
 | [A new configuration dropped the updates of a repeated round](bug-configuration-dropped-held-updates.md) | |
 | [With 21 studies, half of a BF16 model's weights never moved](bug-16-bit-steps-stalled-among-studies.md) | |
