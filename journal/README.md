@@ -228,6 +228,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [One late round replaced a named Flower instance](bug-late-round-replaced-an-instance.md) | |
+| [Honest hospitals of unequal size got 61% of their first step](bug-honest-first-step-was-scaled.md) | |
+| [With noise, a guessed ID column dropped distinct patients](bug-guessed-ids-dropped-patients.md) | |
 | [A workstation took a policy and a key from its first opening](bug-upgrade-accepted-exact-for-all.md) | |
 | [`workstation status` counted the rounds of a lost budget](bug-status-kept-a-lost-budget.md) | |
 | [Validators on slow links repaired a liar's shards late](bug-slow-validators-repair-late.md) | |
