@@ -27,7 +27,8 @@ Two sums that differ by one update disclose that masked update. A parent and its
 
 A replacement makes an early seal harmless to the own link, but not to the receivers. So three rules apply to a batch that outlasts the grace period while workstations are missing:
 
-- It waits, from the hospital's first request, for as long as the round's slowest hospital needs longer for a batch. That hospital cannot have its receipts earlier anyway.
+- It waits, from the hospital's first request, for as long as the round's slowest hospital needs longer for a batch. That hospital cannot have its receipts earlier, but it may send nothing.
+  So the wait is at most the time in which the slowest validator receives a shard from each hospital.
 - From one batch and a grace period before the deadline, each update is sealed at once, if the slots suffice.
 - With such slots, a pause is at most the time by which the own link is faster than the round's bottleneck, and at least 5.25 s.
 
@@ -99,7 +100,15 @@ In a burst with dropouts the last receipt came after 117 instead of 120 s, and t
   Validators that read and never acknowledge would have done the same. A batch whose acknowledgements are overdue now counts as unsent, which removed that delay.
 - **Staggering the gateways' late seals** over the time that the validators need for all shards. With half and with all of that range, the last receipt moved by −3 to +9 s in three shapes whose downlinks bind.
   A full downlink shares its rate equally, so batches that start apart still end together.
+- **Waiting for the slowest hospital although the validators' downlinks are idle.** A model's trial let all workstations of the only hospital on 1 Mbit/s drop out, and `ingest_s` rose from 19 to 31 s.
+  With the limit by the validators' time it is 19 s again, and `foundation-late` has the same waits as before. A round whose downlinks are slow and whose slowest hospital sends nothing still pays up to that time.
 - **Not built: a lower priority for batches that may be replaced.** A connection carries one message at a time, so such a shard would hold up the fragments behind it, and a message cannot be promoted at the deadline.
+
+## A gateway that corrupts its shards
+
+Validators refuse a wrong shard only once it is complete. That now happens one batch after the hospital's last update instead of its first, and after the relays' retries, so its workstations turn to the standby later.
+A model's trial with such a liar on 2 Mbit/s had a `close_s` of 54 to 58 s, against 31 to 42 s before and 43 s with only the change to the relays. Two other shapes gave 41 against 59 s, and 50 against 51 s.
+The cause is inferred, and nothing was changed: a liar could always hold the phase for its whole H, which is the same as before.
 
 ## What binds next
 

@@ -226,6 +226,30 @@ func TestIncompleteBatchWaitsWhileTheSlowestHospitalSends(t *testing.T) {
 	}
 }
 
+// One update takes 20 s on the slowest member's link, but validators receive all shards within a second.
+func TestIncompleteBatchDoesNotWaitForASlowMemberIfTheDownlinksAreIdle(t *testing.T) {
+	t.Parallel()
+	const validatorCount, workstationCount = 4, 2
+	cluster := nodetest.NewClusterWithMembers(t, validatorCount, 2, workstationCount, uplinkParameterCount,
+		usePhaseLength(time.Minute))
+	for index, mbitPerSecond := range []uint32{2, 1} {
+		cluster.Validators[validatorCount+index].Start()
+		name := cluster.Genesis.Membership.Hospitals[validatorCount+index].Name
+		change := governance.Change{Kind: governance.SetLinkRate, Name: name, LinkMbitPerSecond: mbitPerSecond}
+		cluster.ApproveChange(change)
+		cluster.RunFor(2 * nodetest.PhaseTimeout)
+	}
+	cluster.CheckIn(cluster.Workstations...)
+	workstation := cluster.Workstations[validatorCount*workstationCount]
+	workstation.Home.LinkRates.Send = 2 * uplinkBytesPerSecond
+	cluster.Mask(workstation)
+	start := cluster.Elapsed
+	cluster.Upload(workstation)
+	if actual := cluster.Elapsed - start; actual > 4*time.Second {
+		t.Errorf("the receipt took %v, expected a pause of 3.75s", actual)
+	}
+}
+
 // answerOnce countersigns the first commitment, and passes later responses to reply.
 func answerOnce(
 	cluster *nodetest.Cluster, workstation *nodetest.Workstation, reply func(nodetest.Session, *protocol.Response),

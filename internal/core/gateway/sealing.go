@@ -172,7 +172,7 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 		rule.maxReplacementDelay = max(rule.interval, boundTime) + boundTime
 		bottleneckTime := max(sealer.slowestSendTime, rule.transitTime)
 		rule.maxPause = max(minSealInterval, bottleneckTime-computeSendTime(sealer.Round, effectiveRate))
-		rule.slackTime = min(max(0, sealer.slowestSendTime-rule.transitTime), boundTime)
+		rule.slackTime = min(max(0, sealer.slowestSendTime-rule.transitTime), sealer.bounds.GetReceiveTime())
 	}
 	last := sealer.bundles.findLastBatch(hospital)
 	rule.isDispersing = last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0
