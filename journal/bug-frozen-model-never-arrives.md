@@ -13,7 +13,7 @@ Pieces were only in memory. A wiped validator fetched the kept tensors again for
 
 **Fix** (`core/artifact`).
 
-- Before it requests a piece, a download takes those that it finds by their hash in any stored model of that size, or among the pieces of unfinished downloads. Those go to the disk after 2 s.
+- Before it requests a piece, a download takes those that it finds by their hash in any stored model, or among the pieces of unfinished downloads. Those go to the disk after 2 s.
   A light gateway keeps its last model of each study for that. A proposed model with the same kept tensors gains too.
 - A process remembers up to 64 steps, so a download that outlasts four rounds still leads to the current model. The pieces in transit count as received when it compares routes.
   Without that, each round canceled them on a link that took longer than a round for one window.
@@ -28,9 +28,9 @@ Pieces were only in memory. A wiped validator fetched the kept tensors again for
 | A validator with 15 retained models, real processes | 1,000 MB | 100 Mbit/s, 20 s | 1,040 MB. An earlier run at a load of 700 took 1,309 MB, probably because the disk lagged; that was not isolated |
 | The downloader in virtual time | 1,999 MB | 10 Mbit/s, 3 minutes | 2,078 MB in 10 rounds |
 
-**Cost.** A slow download writes its pieces once more, and they take at most twice the largest artifact on the disk, for an hour after their last use. A model with kept ranges is hashed at its end, not while it arrives.
+**Cost.** A slow download writes its pieces once more, and they take at most the largest artifact for each study that lacks one, and once more, on the disk, for an hour after their last use. A model with kept ranges is hashed at its end, not while it arrives.
 
 **Limit.** Averaged tensors and an optimizer's state must arrive while validators retain them, so within `retained_rounds`. After a restart, their pieces are of use only within the opening's four steps.
-Kept tensors are reused only from a model of the same size and layout.
+Kept tensors are reused only if they have the same order and sizes. A model that is stored whole, as the first one may be, must also have the same layout.
 
 **Tests.** `light.TestGatewayGetsAFrozenModelAfterAnOutage`, `light.TestGatewayOnALinkThatCarriesOnlyAggregatesCatchesUp`, `artifact.TestFrozenModelArrivesAcrossRoundsAndARestart`.

@@ -2,6 +2,7 @@ package light
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -91,6 +92,12 @@ func (downloads *downloads) requestArtifact(digest wire.Digest) *protocol.Refusa
 func (downloads *downloads) update(studies []*study, isComplete bool) {
 	light := downloads.light
 	downloads.studies = studies
+	light.models.Manifests = nil
+	for _, study := range studies {
+		if !study.opening.IsPublic {
+			light.models.Manifests = append(light.models.Manifests, &study.opening.Manifest)
+		}
+	}
 	if isComplete {
 		light.models.Retain(downloads.listRetained())
 	}
@@ -101,12 +108,8 @@ func (downloads *downloads) update(studies []*study, isComplete bool) {
 	// With a hung disk, the previous models cannot be read.
 	if len(light.models.readingSince) == 0 || !light.models.isDiskHung() {
 		for _, study := range studies {
-			plan.Lineages = append(plan.Lineages, study.getLineage())
+			plan.Lineages = append(plan.Lineages, downloads.getLineage(study))
 		}
-	}
-	downloads.local.server.Manifests = nil
-	for _, study := range studies {
-		downloads.local.server.Manifests = append(downloads.local.server.Manifests, &study.opening.Manifest)
 	}
 	plan.Sources = downloads.listSources(plan.Digests)
 	standby, _, hasPeer := downloads.local.findMemberPeer()
@@ -135,9 +138,12 @@ func (downloads *downloads) listMissing() (digests []wire.Digest) {
 		for _, study := range downloads.studies {
 			digests = append(digests, study.Model)
 		}
+		if len(downloads.studies) > 1 {
+			downloads.postponeFirstModels(digests)
+		}
 		// An optimizer's state comes last: it only lets the next round's aggregate replace the model, which a standby
 		// gets over the hospital's own network.
-		if light.context.Committee.FindIndex(downloads.sources.getHospitalKey()) < 0 {
+		if light.getHospital().IsMember {
 			for _, study := range downloads.studies {
 				digests = append(digests, study.opening.GetOptimizerState())
 			}
@@ -146,6 +152,29 @@ func (downloads *downloads) listMissing() (digests []wire.Digest) {
 	return slices.DeleteFunc(digests, func(digest wire.Digest) bool {
 		return digest == wire.Digest{} || light.models.Has(digest)
 	})
+}
+
+// postponeFirstModels moves the models of the studies of which none is held to the end of digests, smallest first. If
+// they took turns with the rounds, each turn would cancel the pieces in transit, and all would finish last.
+func (downloads *downloads) postponeFirstModels(digests []wire.Digest) {
+	type rank struct{ sizeBytes, id int }
+	ranks := map[wire.Digest]rank{}
+	for _, study := range downloads.studies {
+		id := study.Record.GetID()
+		if _, isHeld := downloads.heldModels[id]; !isHeld && !study.opening.IsPublic {
+			ranks[study.Model] = rank{study.getFileSize(), int(id)}
+		}
+	}
+	slices.SortStableFunc(digests, func(left, right wire.Digest) int {
+		return cmp.Or(ranks[left].sizeBytes-ranks[right].sizeBytes, ranks[left].id-ranks[right].id)
+	})
+}
+
+func (downloads *downloads) getLineage(study *study) artifact.Lineage {
+	return artifact.Lineage{
+		Study: study.Record.GetID(), Manifest: &study.opening.Manifest, Steps: study.opening.Steps,
+		OmitsState: !downloads.light.getHospital().IsMember,
+	}
 }
 
 func (downloads *downloads) isCurrentModel(digest wire.Digest) bool {
@@ -162,7 +191,7 @@ func (downloads *downloads) isStepAggregate(digest wire.Digest) bool {
 func (downloads *downloads) listRetained() (retained []wire.Digest) {
 	for _, study := range downloads.studies {
 		retained = append(append(retained, study.listInputs()...), study.opening.GetOptimizerState())
-		for _, step := range slices.Backward(downloads.ExtendSteps(study.getLineage())) {
+		for _, step := range slices.Backward(downloads.ExtendSteps(downloads.getLineage(study))) {
 			if downloads.light.models.Has(step.Model) {
 				break
 			}

@@ -21,7 +21,11 @@ import (
 const downloadParameterCount, downloadPieceCount = 200_000, 4
 
 func newDownloadFixture(t *testing.T, adjustments ...func(*membership.Settings)) *fixture {
-	cluster := nodetest.NewClusterWithMembers(t, validatorCount, 1, 1, downloadParameterCount, adjustments...)
+	return newDownloadFixtureOfSize(t, downloadParameterCount, adjustments...)
+}
+
+func newDownloadFixtureOfSize(t *testing.T, parameterCount int, adjustments ...func(*membership.Settings)) *fixture {
+	cluster := nodetest.NewClusterWithMembers(t, validatorCount, 1, 1, parameterCount, adjustments...)
 	created := &fixture{
 		Cluster: cluster, member: cluster.Validators[memberIndex],
 		own: cluster.Workstations[memberIndex:], others: cluster.Workstations[:memberIndex],

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/model/safetensors"
@@ -24,10 +25,18 @@ func newFrozenModelFixture(t *testing.T) *fixture {
 	fixture := newFixture(t, func(settings *membership.Settings) {
 		settings.CheckInTimeout = membership.Duration(time.Second)
 	}).startMember()
+	file := buildFrozenModel(fixture, 4, 0)
+	fixture.ReplaceModel(file)
+	fixture.requireModel(t, wire.HashBytes(file))
+	return fixture
+}
+
+// buildFrozenModel returns a canonical file whose backbone follows from seed.
+func buildFrozenModel(fixture *fixture, adapterLength int, seed byte) []byte {
 	backbone := make([]byte, backboneBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(backbone)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(backbone)
 	file, err := safetensors.Encode(&safetensors.File{Tensors: []safetensors.Tensor{
-		{Name: "adapter", DType: safetensors.F32, Shape: []int{4}, Data: make([]byte, 16)},
+		{Name: "adapter", DType: safetensors.F32, Shape: []int{adapterLength}, Data: make([]byte, 4*adapterLength)},
 		{Name: "backbone", DType: "I8", Shape: []int{backboneBytes}, Data: backbone},
 	}})
 	fixture.RequireNoError(err)
@@ -35,9 +44,7 @@ func newFrozenModelFixture(t *testing.T) *fixture {
 	fixture.RequireNoError(err)
 	file, err = manifest.Canonicalize(file)
 	fixture.RequireNoError(err)
-	fixture.ReplaceModel(file)
-	fixture.requireModel(t, wire.HashBytes(file))
-	return fixture
+	return file
 }
 
 // runUntilServed runs rounds of active, and returns an error unless gateway serves own the model of one of the first
@@ -121,4 +128,73 @@ func TestGatewayOnALinkThatCarriesOnlyAggregatesCatchesUp(t *testing.T) {
 	fixture.LimitDownlink(wire.KindArtifact, modelBytes/8, fixture.member)
 	fixture.member.Start()
 	fixture.RequireNoError(fixture.runUntilServed(fixture.member, fixture.own[0], active, 30))
+}
+
+// The link carries a model in each round, but not its optimizer's state too, which is twice as large.
+func TestGatewayReturnsToAggregatesIfOnlyTheModelFitsIntoARound(t *testing.T) {
+	t.Parallel()
+	// The pieces in transit must be a small part of the state.
+	const parameterCount = 6 * downloadParameterCount
+	fixture := newDownloadFixtureOfSize(t, parameterCount, selectFedAdam, select15Bits,
+		func(settings *membership.Settings) { settings.CheckInTimeout = membership.Duration(4 * time.Second) })
+	runRounds := func(count int) {
+		for range count {
+			fixture.RunRound(fixture.others[1:]...)
+		}
+	}
+	fixture.member.Stop()
+	runRounds(protocol.MaxModelStepCount + 1)
+	const modelBytes = 4 * parameterCount
+	downlink := fixture.LimitDownlink(wire.KindArtifact, modelBytes/3, fixture.member)
+	fixture.member.Start()
+	runRounds(8)
+	startBytes := downlink.TotalBytes
+	runRounds(2)
+	if actual := downlink.TotalBytes - startBytes; actual > modelBytes {
+		t.Errorf("two rounds take %d bytes, expected two aggregates of at most %d together", actual, modelBytes)
+	}
+}
+
+func TestAnotherAdapterRepeatsNoKeptTensors(t *testing.T) {
+	t.Parallel()
+	fixture := newFrozenModelFixture(t)
+	downlink := fixture.LimitDownlink(wire.KindArtifact, 100*frozenModelLinkBytesPerSecond, fixture.member)
+	file := buildFrozenModel(fixture, 8, 0)
+	fixture.ReplaceModel(file)
+	fixture.requireModel(t, wire.HashBytes(file))
+	if limit := backboneBytes / 50; downlink.TotalBytes > limit {
+		t.Errorf("the gateway has downloaded %d bytes, expected at most %d", downlink.TotalBytes, limit)
+	}
+}
+
+// Each model takes longer than a round, and the rounds of the studies take turns.
+func TestGatewayGetsTheFrozenModelsOfManyStudiesOnce(t *testing.T) {
+	t.Parallel()
+	const studyCount = 6
+	fixture := newFixture(t, func(settings *membership.Settings) {
+		settings.CheckInTimeout = membership.Duration(time.Second)
+	})
+	var digests []wire.Digest
+	for index := range studyCount {
+		file := buildFrozenModel(fixture, 4, byte(index))
+		manifest, err := model.InferManifest(file, model.InferOptions{})
+		fixture.RequireNoError(err)
+		names := []string{"hospital-0", "hospital-1", "hospital-2", "hospital-4"}
+		plan := membership.Plan{Name: fmt.Sprint("s", index), CollusionLimit: 1, Participants: names, Lead: names[0]}
+		change := governance.NewStudyChange(plan, manifest, file, map[string]string{"privacy": "exact"}, nil)
+		fixture.ApproveUpload(change, file)
+		fixture.WaitUntil("the study", func() bool { return len(fixture.GetSnapshot().Membership.Studies) > index })
+		digests = append(digests, wire.HashBytes(file))
+	}
+	for index := range studyCount {
+		fixture.JoinStudy(membership.StudyID(index+1), 0, 1, 2, memberIndex)
+	}
+	downlink := fixture.LimitDownlink(wire.KindArtifact, frozenModelLinkBytesPerSecond, fixture.member)
+	fixture.member.Start()
+	for _, digest := range digests {
+		waitForStoredModel(fixture.Cluster, fixture.member, digest)
+	}
+	if actual := downlink.TotalBytes; actual < studyCount*backboneBytes || actual > (studyCount+1)*backboneBytes {
+		t.Errorf("the gateway has downloaded %d bytes, expected %d models of %d", actual, studyCount, backboneBytes)
+	}
 }

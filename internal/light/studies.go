@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
 	"tavora.example/fedledger/internal/core"
-	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/session"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -29,17 +29,15 @@ type study struct {
 	// entryIndex and digest are those of the task entry, and zero for an opening.
 	entryIndex int64
 	digest     wire.Digest
+	// getFileSize returns that of the model. It needs an opening that is not the public one.
+	getFileSize func() int
 }
 
 func newStudy(opening *protocol.Opening) *study {
 	return &study{
 		Study:   session.Study{Record: &opening.GetMembership().Study, Model: opening.Model, Task: opening.Task},
-		opening: opening,
+		opening: opening, getFileSize: sync.OnceValue(opening.Manifest.GetFileSize),
 	}
-}
-
-func (study *study) getLineage() artifact.Lineage {
-	return artifact.Lineage{Study: study.Record.GetID(), Manifest: &study.opening.Manifest, Steps: study.opening.Steps}
 }
 
 // listInputs returns the artifacts that the study's workstations need before they train. An absent one is zero.

@@ -23,8 +23,6 @@ const (
 	maxLagPieceCount = 3 * windowSize
 	// maxBegunCount bounds the incomplete artifacts in memory, beside the most urgent one.
 	maxBegunCount = 1
-	// maxStoredArtifactCount, times the size of the largest artifact, bounds the PieceStore.
-	maxStoredArtifactCount = maxBegunCount + 1
 	// retryInterval spaces the requests for artifacts that no source has.
 	retryInterval = 500 * time.Millisecond
 	// arrivalTimeout covers the sources' write of a new artifact, which is no reason to take a costlier route.
@@ -268,7 +266,7 @@ func (downloader *Downloader) HandleAnswer(from identity.PublicKey, answer *Answ
 		}, func() {
 			downloader.recordPiece(assembly, request.Number, len(body))
 			downloader.pieces.AddPiece(request.Digest, assembly.getHash(request.Number), body,
-				maxStoredArtifactCount*downloader.plan.MaxSizeBytes)
+				downloader.getPieceStoreLimit())
 			downloader.hashPieces(download)
 		})
 	}
@@ -277,6 +275,12 @@ func (downloader *Downloader) HandleAnswer(from identity.PublicKey, answer *Answ
 func (downloader *Downloader) rejectSource(download *download, from identity.PublicKey, cause error) {
 	download.isRejected[from] = true
 	downloader.ReportRejection(from, cause)
+}
+
+// getPieceStoreLimit leaves room for a model of each study that may lack one, since those take turns with their rounds.
+func (downloader *Downloader) getPieceStoreLimit() int {
+	modelCount := max(min(len(downloader.needed), len(downloader.plan.Lineages)), 1)
+	return (modelCount + maxBegunCount) * downloader.plan.MaxSizeBytes
 }
 
 // recordPiece takes a verified piece that travels as packedBytes.

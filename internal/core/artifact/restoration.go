@@ -130,23 +130,22 @@ func restoreKeptPieces(
 		return
 	}
 	file := openFile(blobs, digest)
-	if file == nil || !file.hasSize(index.sizeBytes) {
+	if file == nil || file.IsPacked {
+		return
+	}
+	// The compact form says where its own kept tensors are, so its other tensors may have any size.
+	source := index
+	if file.Extents != nil {
+		source = &pieceIndex{sizeBytes: index.sizeBytes, runs: file.listRuns(nil), keptBytes: index.keptBytes}
+	} else if blobs.ReadBlobRange(file.name, make([]byte, 2), index.sizeBytes-1) != 1 {
 		return
 	}
 	restoreFromFile := func(number int) bool {
-		return restore(number, func() []byte { return index.buildPiece(number, false, file.readRange) })
+		return restore(number, func() []byte { return source.buildPiece(number, false, file.readRange) })
 	}
 	if restoreFromFile(missing[0]) || restoreFromFile(missing[len(missing)-1]) {
 		parallel.ForEach(len(missing), func(position int) { restoreFromFile(missing[position]) })
 	}
-}
-
-// hasSize needs only the result of openFile.
-func (file *storedFile) hasSize(sizeBytes int) bool {
-	if file.Extents != nil {
-		return !file.IsPacked && file.getSize() == sizeBytes
-	}
-	return file.blobs.ReadBlobRange(file.name, make([]byte, 2), sizeBytes-1) == 1
 }
 
 // listBases returns one stored model for each blob of kept tensors, and then each artifact that needs no such blob.

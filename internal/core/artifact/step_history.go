@@ -6,12 +6,13 @@ import (
 
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
 	// maxHistoryStepCount exceeds the number of aggregates that are smaller than a model and its optimizer's state.
 	maxHistoryStepCount = 64
-	// After maxMissedModelCount rounds without their model, the link is too slow for a model in each round.
+	// At a missedCount of maxMissedModelCount, the link is too slow for a model and its state in each round.
 	maxMissedModelCount = 2
 )
 
@@ -19,7 +20,7 @@ const (
 // protocol.MaxModelStepCount rounds then still leads to the current model.
 type stepHistory struct {
 	steps []protocol.ModelStep
-	// missedCount counts the latest steps whose model was still missing at the next one.
+	// missedCount counts the latest steps whose model or optimizer state was still missing at the next one.
 	missedCount int
 }
 
@@ -32,7 +33,9 @@ func (downloader *Downloader) ExtendSteps(lineage Lineage) []protocol.ModelStep 
 		return steps
 	}
 	if count := len(history.steps); count > 0 {
-		if previous := &history.steps[count-1]; downloader.Holder.Has(previous.Model) {
+		previous := &history.steps[count-1]
+		hasState := lineage.OmitsState || previous.State == wire.Digest{} || downloader.Holder.Has(previous.State)
+		if hasState && downloader.Holder.Has(previous.Model) {
 			history.missedCount = 0
 		} else if previous.Encoding.Round != steps[len(steps)-1].Encoding.Round {
 			history.missedCount++

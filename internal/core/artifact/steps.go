@@ -19,6 +19,8 @@ type Lineage struct {
 	Study    membership.StudyID
 	Manifest *model.Manifest
 	Steps    []protocol.ModelStep
+	// OmitsState is set if the plan does not ask for the optimizer's state.
+	OmitsState bool
 }
 
 // route is a way to an artifact: the downloads that it needs in order, and their bytes.
