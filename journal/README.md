@@ -228,6 +228,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A member never got the optimizer's state if only the model fit into a round](bug-optimizer-state-never-arrives.md) | |
+| [The downloads of many studies evicted each other's pieces](bug-many-studies-evict-their-pieces.md) | |
+| [A model with another adapter size repeated the download of its kept tensors](bug-another-adapter-repeats-the-kept-tensors.md) | |
 | [One late round replaced a named Flower instance](bug-late-round-replaced-an-instance.md) | |
 | [Honest hospitals of unequal size got 61% of their first step](bug-honest-first-step-was-scaled.md) | |
 | [With noise, a guessed ID column dropped distinct patients](bug-guessed-ids-dropped-patients.md) | |
