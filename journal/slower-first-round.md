@@ -21,7 +21,7 @@ The waits of the earlier runs on 60 machines were not recorded, so that they had
 **Fix.** A hospital's first gateway keeps its reserve while rounds run back to back: with `round_period=0s`, without tasks, and unless training is paused.
 Tests: `TestKeptReserveStaysResidentWhileIdle` and `TestOnlyTheFirstGatewayOfConsecutiveRoundsKeepsItsReserve`.
 
-**Cost.** Such a gateway holds the memory of its last round, about 1.2 GB here, also when no workstation runs.
+**Cost.** Such a gateway holds its reserve, about 1.2 GB here, also when no workstation runs. After a round that needed more, it returns all memory while idle and faults the reserve in again.
 With a period of minutes, a round still pays the page faults, about 1.6 core-seconds, and an idle validator still holds 40 MB. That seemed the better trade there.
 
 **What failed.** The first version collected the idle heap, to return what exceeds the reserve. Go's scavenger aims at the heap in use at the last collection, so it then returned all but 70 MB.

@@ -106,7 +106,13 @@ func Reserve(sizeBytes int64) {
 	sizeBytes = min(sizeBytes, GetMaxReserveBytes())
 	isFirst := reserveBytes.Swap(sizeBytes) == 0
 	updateLimit()
-	if isFirst && sizeBytes >= touchSizeBytes {
+	if isFirst {
+		touchReserve()
+	}
+}
+
+func touchReserve() {
+	if sizeBytes := reserveBytes.Load(); sizeBytes >= touchSizeBytes {
 		// What the heap already holds, such as the first model, becomes part of the reserve.
 		heldBytes := readMetric("/memory/classes/heap/objects:bytes")
 		touchMemory(int(max(min(addSlack(sizeBytes)-touchSizeBytes, GetMaxReserveBytes())-heldBytes, touchSizeBytes)))

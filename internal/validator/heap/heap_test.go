@@ -141,3 +141,20 @@ func TestKeptReserveStaysResidentWhileIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleProcessKeepsNoMoreThanItsReserve(t *testing.T) {
+	runInChild(t, nil, func() {
+		const sizeBytes, peakBytes = 128 << 20, 640 << 20
+		Manage()
+		Reserve(sizeBytes)
+		KeepReserve(true)
+		debug.SetMemoryLimit(2 * peakBytes) // The last collection has seen the peak of a round.
+		touchMemory(peakBytes)
+		var detector idleDetector
+		detector.releaseIfIdle()
+		detector.releaseIfIdle()
+		if actual := getResidentBytes(); actual < sizeBytes || actual > addSlack(sizeBytes)+maxSlackBytes {
+			t.Errorf("%d bytes are resident, expected a reserve of %d and its slack", actual, sizeBytes)
+		}
+	})
+}

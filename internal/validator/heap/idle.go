@@ -37,9 +37,15 @@ type idleDetector struct{ allocatedBytes int64 }
 func (detector *idleDetector) releaseIfIdle() {
 	previousBytes := detector.allocatedBytes
 	detector.allocatedBytes = readMetric("/gc/heap/allocs:bytes")
-	// A collection of an idle heap would also make the runtime return the reserve, within seconds.
-	if detector.allocatedBytes-previousBytes < maxSlackBytes && !isReserveKept.Load() {
+	residentBytes := readMetric("/memory/classes/heap/objects:bytes") + readMetric("/memory/classes/heap/free:bytes")
+	switch {
+	case detector.allocatedBytes-previousBytes >= maxSlackBytes:
+	case !isReserveKept.Load():
 		debug.FreeOSMemory()
+	case residentBytes > addSlack(reserveBytes.Load())+maxSlackBytes:
+		// The runtime cannot return only the excess: after any collection of an idle heap, it returns all.
+		debug.FreeOSMemory()
+		touchReserve()
 	}
 }
 
