@@ -32,6 +32,12 @@ const (
 	DefaultMaxResponseBodyBytes = maxFramePartLength
 )
 
+// After maxUploadTimeoutCount timeouts in a row, TCP waits over 3 s for its next attempt, and then twice as long. A
+// heartbeat shows that the path works again, so a new connection continues the upload sooner.
+const maxUploadTimeoutCount = 4
+
+var errBackingOff = errors.New("TCP has lost a packet of the upload repeatedly, although heartbeats arrive")
+
 // Dialer connects clients to validators. It honors HTTPS_PROXY and NO_PROXY.
 type Dialer struct {
 	Key *identity.PrivateKey
@@ -55,6 +61,8 @@ type Client struct {
 	maxBodyBytes   atomic.Int64
 	callMutex      sync.Mutex
 	closeOnce      sync.Once
+	// countTimeouts is countRetransmissionTimeouts, except in tests.
+	countTimeouts func(net.Conn) int
 }
 
 // Dial connects to the validator at address (host:port), which must prove serverKey. The Client outlives ctx.
@@ -77,7 +85,7 @@ func (dialer Dialer) Dial(ctx context.Context, address string, serverKey identit
 	client := &Client{
 		address: address, body: body, socket: upgrader.socket.Load(),
 		reader: NewFrameReader(body), writer: NewFrameWriter(body), silenceTimeout: silenceTimeout,
-		maxItemCount: cmp.Or(dialer.MaxResponseItemCount, math.MaxInt),
+		maxItemCount: cmp.Or(dialer.MaxResponseItemCount, math.MaxInt), countTimeouts: countRetransmissionTimeouts,
 	}
 	// Bytes that wait in a full send buffer leave the cache before they are sent (journal/update-cpu.md).
 	limitUnsentBytes(client.socket.Conn)
@@ -122,8 +130,8 @@ func (client *Client) CallWithBody(
 		var reading sync.WaitGroup
 		reading.Go(func() {
 			var err error
-			response, err = client.readResponse(ctx, request.Operation.GetResponseLimits())
-			if errors.Is(err, ErrSilent) {
+			response, err = client.readResponse(ctx, request.Operation)
+			if errors.Is(err, ErrSilent) || errors.Is(err, errBackingOff) {
 				client.discardUnsentUpload(request.Operation)
 			}
 			if err != nil {
@@ -176,7 +184,8 @@ func (client *Client) writeRequest(request *protocol.Request, bodyLength int, bo
 	return client.writer.Flush()
 }
 
-func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*protocol.Response, error) {
+func (client *Client) readResponse(ctx context.Context, operation protocol.Operation) (*protocol.Response, error) {
+	limits := operation.GetResponseLimits()
 	limits.MaxItemCount = min(limits.MaxItemCount, client.maxItemCount)
 	var extraDelay time.Duration
 	for {
@@ -200,6 +209,9 @@ func (client *Client) readResponse(ctx context.Context, limits wire.Limits) (*pr
 		heartbeat, err := wire.Decode[Heartbeat](frame.Header)
 		if err != nil {
 			return nil, err
+		}
+		if operation == protocol.FinishUpload && client.countTimeouts(client.socket.Conn) >= maxUploadTimeoutCount {
+			return nil, errBackingOff
 		}
 		ReportHeartbeat(ctx, heartbeat)
 		if heartbeat.ReceivedCount > 0 {
