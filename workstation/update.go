@@ -221,24 +221,49 @@ func (update *Update) finishUpload(
 	// The stated time counts from the last byte, and is capped so that a faulty gateway cannot hold the update.
 	maxWait := submission.GetMaxReceiptWithin(&update.round.opening.Settings, attempt.isAtOwnGateway())
 	receiptWithin := min(response.ReceiptWithin, maxWait)
-	body := observedBody{remainder, func() {
-		pool.reportEvent(func(now time.Time) { attempt.state.RecordUploadEnd(now, receiptWithin) })
-	}}
+	body := &observedBody{
+		body: remainder, offset: response.ReceivedBytes,
+		onFirstStep: sync.OnceFunc(func() {
+			pool.reportEvent(func(time.Time) { attempt.state.RecordUploadProgress(response.ReceivedBytes) })
+		}),
+		onWritten: func() {
+			pool.reportEvent(func(now time.Time) { attempt.state.RecordUploadEnd(now, receiptWithin) })
+		},
+	}
 	request := protocol.Request{Operation: protocol.FinishUpload, Round: update.round.GetNumber()}
 	return attempt.callWithBody(ctx, request, update.masked.GetSizeBytes()-response.ReceivedBytes, body)
 }
 
-// observedBody calls onWritten after the last byte of body.
+// observedBody calls onFirstStep while offset has reached protocol.UploadStepBytes, and onWritten after the last byte
+// of body.
 type observedBody struct {
-	body      io.WriterTo
-	onWritten func()
+	body                   io.WriterTo
+	offset                 int
+	onFirstStep, onWritten func()
+	destination            io.Writer
 }
 
 // WriteTo implements io.WriterTo.
-func (observed observedBody) WriteTo(writer io.Writer) (int64, error) {
-	count, err := observed.body.WriteTo(writer)
+func (observed *observedBody) WriteTo(writer io.Writer) (int64, error) {
+	observed.destination = writer
+	observed.advanceOffset(0)
+	count, err := observed.body.WriteTo(observed)
 	if err == nil {
 		observed.onWritten()
 	}
 	return count, err
+}
+
+// Write implements io.Writer.
+func (observed *observedBody) Write(data []byte) (int, error) {
+	count, err := observed.destination.Write(data)
+	observed.advanceOffset(count)
+	return count, err
+}
+
+func (observed *observedBody) advanceOffset(sizeBytes int) {
+	observed.offset += sizeBytes
+	if observed.offset >= protocol.UploadStepBytes {
+		observed.onFirstStep()
+	}
 }

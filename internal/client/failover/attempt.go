@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tavora.example/fedledger/internal/protocol"
 )
 
 // Attempt is one exchange of an operation with one gateway.
@@ -140,6 +142,17 @@ func (attempt *Attempt) RecordUploadStart(now time.Time) {
 	attempt.startDeadline(now)
 	attempt.allowDelivery(now)
 	attempt.withdrawSubstitutes(now)
+}
+
+// RecordUploadProgress reports that an upload that began at offset receivedBytes has passed protocol.UploadStepBytes.
+// An own gateway that keeps a further step of each connection is not failing, so the next attempt needs no backoff.
+// A liar gains one attempt for each step of the update.
+func (attempt *Attempt) RecordUploadProgress(receivedBytes int) {
+	target := attempt.operation.getCandidate(attempt.Gateway)
+	if attempt.IsAtOwnGateway() && receivedBytes >= target.minReceivedBytes {
+		target.minReceivedBytes = receivedBytes + protocol.UploadStepBytes
+		target.failedAttemptCount = 0
+	}
 }
 
 // allowDelivery gives an own gateway the time of its batches on the hospital's link, which a second upload would share.

@@ -46,6 +46,8 @@ type candidate struct {
 	isLocal             bool
 	hasWithdrawnAttempt bool
 	failedAttemptCount  int
+	// minReceivedBytes is the least offset at which a further upload shows progress.
+	minReceivedBytes int
 	// probedAt and probeDuration describe the latest probe.
 	probedAt      time.Time
 	probeDuration time.Duration

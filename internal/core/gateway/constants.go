@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/ledger/mempool"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
 )
 
 // These are all of the gateway's tuning constants. They are local policy: no other process depends on their values.
@@ -34,7 +36,7 @@ const (
 	maxSupersededCount = 16
 	// uploadChunkLength is in elements. A chunk is checked and hashed while it is still in the cache.
 	// It is also all the memory that a spooled upload holds.
-	uploadChunkLength = 128 << 10
+	uploadChunkLength = protocol.UploadStepBytes / field.ElementSize
 	// minFreeDiskBytes is what the spool leaves the store for records.
 	minFreeDiskBytes = 256 << 20
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 )
 
@@ -65,8 +64,7 @@ func (gateway *Gateway) retainDisconnectedUpload(submission *Submission) {
 // hasAdvanced reports whether the last connection has added a chunk to an update that is still incomplete.
 func (retained *retainedUpload) hasAdvanced() bool {
 	receivedBytes := int(retained.receivedBytes.Load())
-	return receivedBytes-retained.body.startBytes >= field.ElementSize*uploadChunkLength &&
-		receivedBytes < retained.GetSizeBytes()
+	return receivedBytes-retained.body.startBytes >= protocol.UploadStepBytes && receivedBytes < retained.GetSizeBytes()
 }
 
 // replaceEqualUpload drops the earlier submission with the uploadID of submission. Its workstation has left that

@@ -12,7 +12,7 @@ import (
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
-const uploadChunkBytes = 512 << 10
+const uploadChunkBytes = protocol.UploadStepBytes
 
 // beginResumableUpload returns the session and the answer of a BeginUpload with the UploadID of workstation.
 func beginResumableUpload(
