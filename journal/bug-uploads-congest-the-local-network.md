@@ -157,3 +157,4 @@ What failed:
 Resumption was not built, because few uploads are now repeated. A network that outlasts the bound still loses credit, here below about 350 Mbit/s. `TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` expects that.
 
 The [run with 60 hospitals](protocol-5-final-runs.md#60-and-120-machines) then lost no credit.
+[Resumption](bug-uploads-restart-from-the-first-byte.md) and an [approved local rate](bug-slow-local-network-costs-credit.md) came later.

@@ -47,3 +47,19 @@ Only the masks cost more, for the [16 neighbors in the own hospital](connectivit
 | Uploads | 730 GB more, or 2.4 s at the 300 GB/s of that close | About 3 s more |
 
 Those masks keep f hospitals from unmasking a part of the sum, so they stay.
+
+## A validator's processor time in `members-count`
+
+It is 6.0 core-seconds, for a target of 4.5, and **was not improved**. The scenario did not fit 6 cores, so two copies were profiled, from the start through two rounds. Shares of the 10 validators' samples, which overlap:
+
+| Work | 60 hospitals of 20 | 180 of 6 |
+|---|---|---|
+| System calls; of those, sending on TCP | 21%; 5% | 22%; 8% |
+| Pair seeds of dropouts | 8% | 4% |
+| Signatures in batches | 8% | 8% |
+| Opening shares | 7% | 6% |
+| `Node.update` | 7% | 6% |
+| TLS handshakes, with those of the start | 4% | 8% |
+
+No function's share grows enough with the hospitals to show a quadratic cost. The target needs a quarter, which is more than the pair seeds, signatures and shares of these copies together.
+[Sharing the pair seeds](shared-unmasking.md#the-shared-pair-seeds-are-deleted) was tried earlier, and a vectorized key agreement would be our own curve arithmetic.
