@@ -228,6 +228,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Uploads restart from the first byte, and their connections stall](bug-uploads-restart-from-the-first-byte.md) | |
+| [A slow local network costs punctual workstations their credit](bug-slow-local-network-costs-credit.md) | |
 | [A member never got the optimizer's state if only the model fit into a round](bug-optimizer-state-never-arrives.md) | |
 | [The downloads of many studies evicted each other's pieces](bug-many-studies-evict-their-pieces.md) | |
 | [A model with another adapter size repeated the download of its kept tensors](bug-another-adapter-repeats-the-kept-tensors.md) | |
