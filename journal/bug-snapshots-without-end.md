@@ -15,5 +15,6 @@
 Omitting the held parts alone would not do, because the first part changes in each round and can be large. In the trial, the validator is now ready after 1 MB instead of never after 180.
 
 **Cost.** Up to twice the snapshot's size in blocks on each validator's disk. A validator's restart drops the older blocks after two rounds, as before.
+While peers still have the blocks, a validator fetches those and the snapshot at once until one wins: a wiped one took 17 MB for 60 proposals of 11 MB in all.
 
 **Tests.** `catchup.TestValidatorCatchesUpWithASnapshotThatTakesSeveralRounds`, `catchup.TestSnapshotTransferRepeatsNoPart`.
