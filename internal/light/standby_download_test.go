@@ -2,6 +2,7 @@ package light_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -42,8 +43,10 @@ func newStandbyTest(t *testing.T, hasStandby bool) *standbyTest {
 // waitForStoredModel returns the time until gateway has stored the model with digest, for which no client asks.
 func waitForStoredModel(cluster *nodetest.Cluster, gateway *nodetest.Validator, digest wire.Digest) time.Duration {
 	start := cluster.Elapsed
-	for cluster.Elapsed-start < 3*time.Minute &&
-		gateway.Disk.ReadBlobRange(artifact.GetBlobName(digest), make([]byte, 1), 0) == 0 {
+	for gateway.Disk.ReadBlobRange(artifact.GetBlobName(digest), make([]byte, 1), 0) == 0 {
+		if cluster.Elapsed-start >= 3*time.Minute {
+			cluster.RequireNoError(fmt.Errorf("gateway %d lacks model %v after 3m", gateway.Index, digest))
+		}
 		cluster.RunFor(100 * time.Millisecond)
 	}
 	return cluster.Elapsed - start
@@ -135,6 +138,12 @@ func TestHospitalDownloadsEachModelOnce(t *testing.T) {
 			gateway, digest := expected.run(test)
 			if actual := waitForStoredModel(test.Cluster, gateway, digest); actual > aloneTime+expected.delay {
 				t.Errorf("the model takes %v, expected at most %v", actual, aloneTime+expected.delay)
+			}
+			start := test.Elapsed
+			request := protocol.Request{Operation: protocol.GetArtifact, Digest: &digest}
+			actual := wire.HashBytes(gateway.Call(test.own[0].Key, request).Body)
+			if delay := test.Elapsed - start; actual != digest || delay > time.Second {
+				t.Errorf("a client gets model %v after %v, expected %v within 1s", actual, delay, digest)
 			}
 			test.RunFor(aloneTime)
 			if percent := 100 * test.downlink.TotalBytes / aloneBytes; percent > expected.maxBytePercent {

@@ -154,3 +154,22 @@ func TestEachTensorOfTheLongestManifestHasItsOwnLevel(t *testing.T) {
 		t.Errorf("the last levels are %d, expected those of 1 and 2⁸⁰", actual)
 	}
 }
+
+func TestLargeStepAfterTenThousandTensorsIsNotClipped(t *testing.T) {
+	const counterIndex = 9_999
+	buildModel := func(last float64) []byte {
+		var tensors []safetensors.Tensor
+		for index := range counterIndex {
+			tensors = append(tensors, newF32(strconv.Itoa(index), last/1e4))
+		}
+		tensors = append(tensors, newCounter(strconv.Itoa(counterIndex), 0))
+		return buildFile(nil, append(tensors, newF32(strconv.Itoa(counterIndex+1), last))...)
+	}
+	manifest, global := inferModel(buildModel(0))
+	encoding := newPlainEncoding(0, 1)
+	_, clipping := runRound(manifest, global, buildModel(1e4), encoding)
+	encoding.NormLevels = manifest.ComputeMedianLevels([]NormReport{{Levels: clipping.Levels, SampleCount: 1}})
+	if _, clipping := runRound(manifest, global, buildModel(1e4), encoding); clipping.IsClipped() {
+		t.Errorf("the clipping factors are %v, expected none", clipping.TensorFactors)
+	}
+}

@@ -143,6 +143,10 @@ func TestOutageOfTheOwnLinkDoesNotEndTheUseOfRelays(t *testing.T) {
 
 func TestOnlyMissingFragmentsAreSentDirectlyAndOnce(t *testing.T) {
 	test := startSender(time.Hour)
+	test.reportFragment(4, wire.Digest{}, 0)
+	if len(test.takeMessages(wire.KindFragment)) > 0 {
+		t.Error("a report is answered before any piece has been sent")
+	}
 	test.isDownlinkFull = true
 	test.isFragmentLost = true
 	test.runRelays(5 * time.Second)
@@ -167,6 +171,9 @@ func TestOnlyMissingFragmentsAreSentDirectlyAndOnce(t *testing.T) {
 	}
 	if shards := test.takeMessages(wire.KindShardDelivery); len(shards) != 1 || shards[0].to != 4 {
 		t.Errorf("%d whole shards are sent, expected that of the validator which has lost the fragment", len(shards))
+	}
+	if !test.sender.IsUseful() {
+		t.Error("the reports of one validator have ended the use of relays")
 	}
 }
 

@@ -125,6 +125,25 @@ def test_constant_seeds_repeat_in_each_message_and_secret_ones_never() -> None:
     assert "client" not in sys.modules
 
 
+def test_seed_generators_overrides_a_constant_seed() -> None:
+    Path("client.py").write_text(APP + "fedledger.seed_generators()")
+    Adapter("client:app").run_task(
+        create_task(Path("input"), Path("output"), state_directory=Path.cwd(), _is_last=True)
+    )
+    assert count_distinct_draws() == [2, 2, 2, 1, 1, 2, 2, 2]
+
+
+def test_run_config_argument_reaches_each_process() -> None:
+    recording = "    print(json.dumps(context.run_config), file=open('configs', 'a'), flush=True)\n"
+    Path("client.py").write_text(
+        APP.replace("    context.state.setdefault", recording + "    context.state.setdefault")
+    )
+    command = [sys.executable, "-m", "fedledger.flower", "client:app", "--run-config", "name='a b=c' steps=[1, 2]"]
+    subprocess.run(command, check=True, timeout=120)
+    configs = [json.loads(line) for line in Path("configs").read_text().splitlines()]
+    assert [(config["name"], config["steps"]) for config in configs] == [("a b=c", [1, 2])] * 2
+
+
 @pytest.mark.parametrize(
     "source",
     [

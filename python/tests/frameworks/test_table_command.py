@@ -350,6 +350,12 @@ def test_stray_quotes_between_commas_drop_no_patient_without_the_option() -> Non
     assert run_command(content, create_query(has_noise=True))[2] == [3, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stray quotes in two rows have the same bytes")
+def test_quoted_rows_between_tabs_are_one_patient_without_the_option() -> None:
+    content = quote_cells([["weight", "died", "note"], ["70", "1", "diary" + "\n70\t1\tx" * 9]], "\t")
+    assert run_command(content, create_query(has_noise=True))[2] == [1, 0]
+
+
 def test_only_column_may_have_decimal_commas() -> None:
     query = create_query() | {"columns": [WEIGHT, WEIGHT]}
     assert run_command("weight\r\n70,5\r\n80,1\r\n", query, "--decimal-mark=,")[0] == [0, 1, 1, 0]
