@@ -32,6 +32,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [Replacing a batch in transit](replacing-batches.md) | |
 | [`foundation-late` on many machines](runs-with-spread-arrivals.md) | |
 | [Review of the tests that changed with protocol 6](review-of-tests-changed-for-protocol-6.md) | |
+| [Review of the tests that changed with relays, uploads and downloads](review-of-changed-tests.md) | |
 | [Wrong model files that still pass](model-files-that-pass.md) | |
 | [Simulating deletions, halts and changes of studies](simulating-changes-of-studies.md) | |
 | [Access and acceptances that outlast a decision](remaining-access.md) | |
@@ -109,7 +110,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 | [A round with a third of the validators silent](silent-validators.md) | |
 | [A workstation as the standby](workstation-standby.md) | |
 | [Split batches of a heavy hospital](split-batches.md) | |
-| [When a model is downloaded a second time](model-downloads.md) | |
+| [When a model is downloaded a second time](model-downloads.md) | The hold of 30 s, by [bug-long-catch-up-repeats-downloads.md](bug-long-catch-up-repeats-downloads.md) |
 | [The aggregate in place of the model](aggregate-downloads.md) | |
 | [The light gateway](light-gateway.md) | Its own sessions, by [one-session-type.md](one-session-type.md) |
 | [Member hospitals](member-hospitals.md) | |
@@ -339,7 +340,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A large state stalled the event loop, and could grow until no validator decoded it](bug-large-state-stalls-the-event-loop.md) | |
 | [Certificates of an abandoned epoch stalled the ledger](bug-abandoned-certificates-stall-the-ledger.md) | |
 | [An upgrade during the uploads made an honest log `tampered`](bug-upgrade-during-uploads-gave-tampered.md) | |
-| [The NVFlare and Flower adapters discarded a script's seed](bug-adapters-discarded-the-seed.md) | |
+| [The NVFlare and Flower adapters discarded a script's seed](bug-adapters-discarded-the-seed.md) | Flower's seeds, by [bug-flower-seeds-were-guessed.md](bug-flower-seeds-were-guessed.md) |
 | [Bins and bounds ignored the rounding to `decimals`](bug-bins-ignored-the-rounding.md) | |
 | [Open dashboards ran a validator out of memory](bug-dashboard-requests-exhaust-memory.md) | |
 | [Rounds with too few enrolled workstations aborted twice a second](bug-aborts-ignore-period.md) | |
@@ -371,7 +372,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [A CSR tensor with a stored zero did not load](bug-compressed-tensor-with-stored-zero.md) | |
 | [The documented loop of loss confirmations could hang](bug-confirm-loss-loop-hangs.md) | |
 | [The countersignature timeout ignored pauses of the grace period](bug-countersignature-timeout-ignored-pauses.md) | |
-| [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | |
+| [A metric's coverage named the workstation that reported NaN (partly fixed)](bug-coverage-named-a-workstation.md) | The averaging and the stated error, fixed by [bug-metric-error-was-too-small.md](bug-metric-error-was-too-small.md) |
 | [A round that a replaced key had earned stayed `unknown`](bug-credit-of-a-replaced-key.md) | |
 | [A renamed workstation called a credited round `late`](bug-credit-of-former-name.md) | |
 | [A renamed workstation called a credited round `late` if its former name had another key](bug-credit-of-reassigned-name.md) | |
@@ -439,7 +440,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The first of two models of one round was not retained](bug-first-of-two-models.md) | |
 | [A first run that is longer than a round never finished](bug-first-run-never-finished.md) | |
 | [A flipped bit in a derived mask key convicted an honest hospital](bug-flipped-mask-key-convicts.md) | |
-| [The floor of the noise used the unit of other elements](bug-floor-used-another-unit.md) | |
+| [The floor of the noise used the unit of other elements](bug-floor-used-another-unit.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [A list in the configuration stopped every Flower `NumPyClient`](bug-flower-configuration-values.md) | |
 | [The Flower adapter refused `num-examples` of 10.0](bug-flower-float-sample-count.md) | |
 | [A received `standby.json` or `request.json` turned a validator into a light gateway](bug-foreign-role-file.md) | |
@@ -528,18 +529,18 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [The check of a run's model ignored rounding](bug-model-tolerance-ignored-rounding.md) | |
 | [The dashboard, the alerts and the statement misled operators](bug-monitoring-misled-operators.md) | |
 | [A moved standby kept its old port](bug-moved-standby-kept-its-port.md) | |
-| [Two exemptions from the noise leaked](bug-noise-exemptions-leaked.md) | |
+| [Two exemptions from the noise leaked](bug-noise-exemptions-leaked.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [Gaps and a regression of the noise's floor](bug-noise-floor-gaps.md) | |
-| [Independent noise cost naive Bayes and discriminant analysis their accuracy](bug-noise-ignored-correlations.md) | |
+| [Independent noise cost naive Bayes and discriminant analysis their accuracy](bug-noise-ignored-correlations.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [The default noise ruined tensors with elements of unequal scale](bug-noise-ignored-element-scales.md) | |
 | [The default noise left zeros and signs exact](bug-noise-left-zeros-exact.md) | |
-| [Weight decay in Adam showed one workstation's rare codes](bug-noise-missed-adaptive-decay.md) | |
-| [A centered linear model that starts at zero showed rare codes](bug-noise-missed-backgrounds.md) | |
-| [Unequal priors showed the findings of a class's only patient](bug-noise-missed-priors.md) | |
-| [Tables per class showed the findings of one patient](bug-noise-missed-steps.md) | |
+| [Weight decay in Adam showed one workstation's rare codes](bug-noise-missed-adaptive-decay.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [A centered linear model that starts at zero showed rare codes](bug-noise-missed-backgrounds.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [Unequal priors showed the findings of a class's only patient](bug-noise-missed-priors.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [Tables per class showed the findings of one patient](bug-noise-missed-steps.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [Padding rows and signed raw means got too much noise](bug-noise-on-padding-and-raw-means.md) | |
-| [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | |
-| [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | |
+| [The default noise ruins linear models on raw features](bug-noise-ruins-raw-regressions.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [The rule for adaptive decay ruined trainers that continue from the global model](bug-noise-ruins-continued-training.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [Replays spent the allowance that a check-in needed](bug-replays-spend-the-allowance.md) | |
 | [Restart loops kept an idle round open](bug-restart-loops-keep-an-idle-round-open.md) | |
 | [Restart loops prolonged the grace period](bug-restart-loops-prolong-the-grace-period.md) | |
@@ -631,13 +632,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [`save_state` deleted another state](bug-save-state-deletes-another-state.md) | |
 | [The search for f+1 refusals delayed the checks of missed rounds](bug-search-for-refusals-delays-missed-rounds.md) | |
 | [A second `confirm-loss` discarded the first](bug-second-loss-confirmation.md) | |
-| [Second moments show a lone patient and rare centered codes](bug-second-moments-leak.md) | |
+| [Second moments show a lone patient and rare centered codes](bug-second-moments-leak.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [A second body for one upload ended the gateway](bug-second-upload-body.md) | |
 | [A second upload let each faulty workstation invalidate two drafts](bug-second-upload-doubled-drafts.md) | |
 | [A segment that ended during an investigation could not be archived](bug-segment-in-investigation-not-archivable.md) | |
 | [A validator failed if `segments/` was another file system](bug-segments-on-their-own-mount.md) | |
-| [The default server momentum amplified the noise](bug-server-momentum-amplifies-noise.md) | |
-| [Small tensors showed rare codes under adaptive weight decay](bug-small-tensors-show-rare-codes.md) | |
+| [The default server momentum amplified the noise](bug-server-momentum-amplifies-noise.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [Small tensors showed rare codes under adaptive weight decay](bug-small-tensors-show-rare-codes.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [Shards with a false parent escaped the members' memory pool](bug-shards-with-a-false-parent.md) | |
 | [A share key outlived its lifetime during a pause](bug-share-key-outlives-a-pause.md) | |
 | [Two tests timed out on a loaded machine](bug-shared-test-deadlines.md) | |
@@ -684,13 +685,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 | [Uploads congest the hospital's local network](bug-uploads-congest-the-local-network.md) | |
 | [An outage at the upload deadline dropped punctual updates](bug-upload-lost-at-the-deadline.md) | |
 | [SIGTERM did not stop a trainer within uvloop](bug-uvloop-hides-signals.md) | The fix, by [trainer-views-signals-and-ties.md](trainer-views-signals-and-ties.md) |
-| [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | |
-| [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | The cost for large sites, by [the exemption of populations](bug-dominant-direction-noise-on-populations.md) |
-| [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | |
-| [Raw means in the global matrix left a lone patient visible](bug-lone-patient-beside-raw-means.md) | |
-| [The noise on an isolated direction kept XᵀX of equal sites ruined](bug-isolated-direction-ruins-equal-sites.md) | |
-| [A strongly correlated prior leaves a lone patient visible in round 1](bug-lone-patient-under-a-correlated-prior.md) | |
-| [The noise floor vanished in topic models](bug-floor-vanished-in-topic-models.md) | |
+| [The noise ruined XᵀX of uncentered vital signs](bug-uncentered-moments-lost-whitening.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [Whitened noise showed a lone patient under a full prior](bug-whitening-shows-a-dominant-direction.md) | The cost for large sites, by [the exemption of populations](bug-dominant-direction-noise-on-populations.md); all, by [noise-deleted.md](noise-deleted.md) |
+| [The noise for a lone patient ruined a linear forecaster](bug-dominant-direction-noise-on-populations.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [Raw means in the global matrix left a lone patient visible](bug-lone-patient-beside-raw-means.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [The noise on an isolated direction kept XᵀX of equal sites ruined](bug-isolated-direction-ruins-equal-sites.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [A strongly correlated prior leaves a lone patient visible in round 1](bug-lone-patient-under-a-correlated-prior.md) | All, by [noise-deleted.md](noise-deleted.md) |
+| [The noise floor vanished in topic models](bug-floor-vanished-in-topic-models.md) | All, by [noise-deleted.md](noise-deleted.md) |
 | [The agent needed more memory than documented](bug-agent-memory-understated.md) | |
 | [The procedure for a lost model discarded training](bug-lost-model-approval-discards-training.md) | |
 | [`promisecheck` did not check the resumption after an outside split](bug-promisecheck-skipped-outside-splits.md) | |

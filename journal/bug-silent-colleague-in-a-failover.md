@@ -1,6 +1,6 @@
 # A silent colleague costs the round in a failover on a slow link
 
-Open.
+Fixed later, since [a phase ends when the gateways are drained](drained-gateways.md). The rest describes the state before that.
 
 - **Found by** a model's trial of [repeated uploads](bug-standby-splits-repeated-uploads.md) on real processes.
 - **Symptom.** The gateway was killed just after the upload deadline, and one workstation was paused up to 0.2 s later. With batches of 7 to 9 s,

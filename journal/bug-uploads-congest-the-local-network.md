@@ -154,7 +154,7 @@ What failed:
 - **A buffer of 128 KiB** was no faster, and mostly retransmitted more.
 - **A bound at 1 Gbit/s** left the slowest machine only 17 s.
 
-Resumption was not built, because few uploads are now repeated. A network that outlasts the bound still loses credit, here below about 350 Mbit/s. `TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` expects that.
+Resumption was [built later](bug-uploads-restart-from-the-first-byte.md). A network that outlasts the bound still loses credit, here below about 350 Mbit/s, unless [its rate is approved](bug-slow-local-network-costs-credit.md).
 
 The [run with 60 hospitals](protocol-5-final-runs.md#60-and-120-machines) then lost no credit.
 [Resumption](bug-uploads-restart-from-the-first-byte.md) and an [approved local rate](bug-slow-local-network-costs-credit.md) came later.

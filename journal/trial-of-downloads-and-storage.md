@@ -13,7 +13,7 @@ All traffic passed a proxy on loopback that counted bytes, limited rates and cut
 | `doctor` listed a missing model up to three times | Fixed |
 | Revoking a workstation leaves its standby enrolled, and that key still exports the model | Documented. The ledger does not record where a standby runs |
 | A lagging validator got models at 5.4 MB/s and aggregates at 1.5 MB/s from three peers, so an aggregate saved no time | [Fixed](flood-budgets.md#the-price-of-a-piece) later |
-| A gateway that takes a whole model also downloads the kept tensors that it holds | Open. It costs only time |
+| A gateway that takes a whole model also downloads the kept tensors that it holds | [Fixed](bug-frozen-model-never-arrives.md) later |
 
 Each request for a piece costs `ratelimit.FetchCost`, 2 ms, of a share of 1/64 core. That allows 7 pieces a second from each peer, which matches the measured 20.
 The price was set for a request that fetched a whole model. A member draws on the members' pool, and got 37 MB in under a second;

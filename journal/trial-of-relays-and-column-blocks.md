@@ -53,7 +53,7 @@ The simulator's `--relays` had no effect beside `--packed`, and now has.
   before the last round had ended, and round 5 after 15 and 16 s. The code before relays and column blocks did the same, with 24 s. A stripe waited on its connection behind a shard of the next round; that is [now fixed](column-blocks.md#validators-on-slow-links).
   The runner's `round_s` omits such a validator in the rounds for which it records no time.
 - **Two withholding validators make a slow one necessary for k+f digests.** It postpones its repairs, and the sums are decoded 12 s after the close, within the bound. Rounds took 30 to 57 s, against 22 to 28 s before.
-  Part of that is the adversary, which now withholds its digests too. The last credit also came 5 to 10 s later, after an attempt through the relays.
+  Part of that is the adversary, which now withholds its digests too. The last credit also came 5 to 10 s later, after an attempt through the relays. The late repairs are [now fixed](bug-slow-validators-repair-late.md).
 - **Restarted drain bounds weaken the close bound.** f liars can add f·G, which is 8 or 31 minutes at n = 60, so a round no longer fits 600 s under every attack. [guarantees.md](../docs/guarantees.md#close-bound) states it.
 - No adversary sends pieces or announcements of its own. The Byzantine gateway only alters and withholds those of the product.
 
