@@ -27,5 +27,5 @@ Real processes, with 380 updates of 2 MB on 100 Mbit/s, a deadline of 10 s, and 
 Without an approval, the link could have completed about 200 updates by the bound. But all queued uploads become overdue and start together, so few end.
 A cap on overdue uploads would complete more. It was not built, because faulty workstations that fill the cap would then cost their colleagues the credit on a fast network.
 
-**Tests.** `TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` now approves 240 Mbit/s, with the same 35 s. `TestHospitalCannotExtendItsBoundWithoutAnApprovedLocalRate` runs its former case.
+**Tests.** `TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` now approves 240 Mbit/s, with the same 35 s. `TestSlowLocalNetworkWithoutAnApprovedRateCostsNoCredit` runs its former case.
 Also `TestApprovedLocalRateChangesOnlyTheBoundOfItsHospital` and `TestOnlyAQuorumApprovesALocalRate`.

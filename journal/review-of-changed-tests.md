@@ -27,7 +27,7 @@ The former assertion contradicts the product in each case.
 
 | Test | Before | Now |
 |---|---|---|
-| `gateway.TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` | It expected the failure of a slow local network with default settings | It approves the rate first. Another test asserts that the credit is lost without an approval, which is [no known issue any more](bug-slow-local-network-costs-credit.md) |
+| `gateway.TestLocalNetworkThatOutlastsTheBoundCostsNoCredit` | It expected the failure of a slow local network with default settings | It approves the rate first. Another test expects the failure without an approval, which [stays a known issue](bug-slow-local-network-costs-credit.md) |
 | `test_stray_quotes_drop_no_patient` | With noise, two stray quotes between commas dropped no patient | They do without `--quoting none`, which is a known issue. [The opposite case](bug-rows-decided-the-quoting.md) passes instead |
 | `test_adapter_keeps_a_constant_seed_but_no_secret_one` | A constant seed also applied to an app in the trainer's own process | That is a known issue for a task loop, a closure and a notebook |
 | `round.TestFaultyHospitalsAloneChangeNoFormatAndRepeatNoRound` | f hospitals changed no format | They can mark frozen tensors as intermittent, which can end a small model's packing. `TestDigitsOfIntermittentTensorsAreBoundedUnlessAnHonestHospitalNeedsThem` bounds the elements |
