@@ -76,8 +76,7 @@ With two relays killed and one paused just after the deadline, then two liars an
 
 ## Limits
 
-- If every piece is lost, a batch takes one model longer than a direct one, as far as it has the spare time. A model's trial showed that with a gateway on 2 Mbit/s that corrupts its own pieces:
-  it held the close for 43 s instead of 31 to 42, and for 54 to 58 s with replacements. Two other shapes were no slower. That gateway is the liar, and can hold the phase for its whole H in either design, so nothing was changed.
+- If every piece is lost, a batch takes one model longer than a direct one, as far as it has the spare time.
 - A batch that starts less than a few pieces' time before the deadline sends directly until the phase is due, because another batch may follow.
 - One that starts more than B after the deadline goes directly.
 - A liar with one of the last pieces costs about 2 s: the timeout of the reports, and the piece.

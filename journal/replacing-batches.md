@@ -101,14 +101,43 @@ In a burst with dropouts the last receipt came after 117 instead of 120 s, and t
 - **Staggering the gateways' late seals** over the time that the validators need for all shards. With half and with all of that range, the last receipt moved by −3 to +9 s in three shapes whose downlinks bind.
   A full downlink shares its rate equally, so batches that start apart still end together.
 - **Waiting for the slowest hospital although the validators' downlinks are idle.** A model's trial let all workstations of the only hospital on 1 Mbit/s drop out, and `ingest_s` rose from 19 to 31 s.
-  With the limit by the validators' time it is 19 s again, and `foundation-late` has the same waits as before. A round whose downlinks are slow and whose slowest hospital sends nothing still pays up to that time.
+  With the limit by the validators' time it is 19 s again, and `foundation-late` has the same waits as before. A round whose downlinks are slow and whose slowest hospital sends nothing still pays up to that time, which is a known issue.
 - **Not built: a lower priority for batches that may be replaced.** A connection carries one message at a time, so such a shard would hold up the fragments behind it, and a message cannot be promoted at the deadline.
 
 ## A gateway that corrupts its shards
 
-Validators refuse a wrong shard only once it is complete. That now happens one batch after the hospital's last update instead of its first, and after the relays' retries, so its workstations turn to the standby later.
-A model's trial with such a liar on 2 Mbit/s had a `close_s` of 54 to 58 s, against 31 to 42 s before and 43 s with only the change to the relays. Two other shapes gave 41 against 59 s, and 50 against 51 s.
-The cause is inferred, and nothing was changed: a liar could always hold the phase for its whole H, which is the same as before.
+A model's trial with such a liar on 2 Mbit/s had a `close_s` of 54 to 58 s, against 31 to 42 s before. Two other shapes gave 41 against 59 s, and 50 against 51 s.
+We first blamed the relays' retries. Traces of both builds, run at the same time, show that this gateway sends no piece at all.
+
+The test's liar is the honest code with altered shards. It reports itself out of service once validators have missed two copies of one batch, and its workstations then turn to the standby, whose batch ends the phase.
+A replacement starts that count again, and the liar's forged copies of the replaced batches still cross the link first.
+
+| Seconds from the round's first update; the deadline is at 33 | 46c444ff | With replacements |
+|---|---|---|
+| Start of the batch that shows the fault | 7.8 | 22.8 |
+| Out of service | 33.8 | 59.0 |
+| The standby's batch is final | 60.3 | 85.2 |
+
+With a liar that cancels those copies, it was out of service at 39.5 against 57.4 s.
+
+A real liar need not give up. We patched both builds so that this gateway only stays busy, which is not kept. H is 103.3 s in both. `close_s` on real processes:
+
+| The gateway | 46c444ff | With replacements |
+|---|---|---|
+| Is honest | 33.1 | 19.1 |
+| Corrupts its shards | 29.5, 29.4 | 52.8, 53.6 |
+| Only stays busy | 107.3, 107.6 | 107.5, 107.5 |
+
+So the longest hold is unchanged. The slower failover stays a known issue, since neither small change helps:
+
+- **Validators stop waiting for a gateway with an invalid delivery.** The standby's batch ends the phase, and it starts no earlier. A close before it would cost those workstations their credit.
+- **A replacement inherits the count of copies.** The replaced batches of the trace had no second copy yet.
+
+## The relays' budget after a failover
+
+A hospital's two gateways share one budget at each relay, and canceled pieces count. The standby does not know what is left, and treats a relay without budget like one that withholds.
+The simulator crashed a relayed gateway with eight spread updates at ten times from 30 s before the deadline to 9 s after it. The budget is 16 models there, and was also patched to 2 and to 1, as with many slow hospitals for each relay.
+No run lost a credit, and an exhausted budget delayed the round's end by at most 8 s, with a batch of 11 s. Nothing was changed: a budget for each gateway would double what a faulty hospital can have relayed.
 
 ## What binds next
 

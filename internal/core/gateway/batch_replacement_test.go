@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -332,4 +333,62 @@ func TestReplacementsLeaveASlotForEachPunctualUpdate(t *testing.T) {
 			uploadAndWait(cluster, listTimes(workstationCount-1, 7*time.Second, 8*time.Second))
 		})
 	}
+}
+
+// measureTimeUntilRefusal returns how long the first update waits at a gateway whose shards are all invalid.
+func measureTimeUntilRefusal(t *testing.T, times []time.Duration) time.Duration {
+	cluster := startWithSlowLinks(t, 2, []int{0, 1, 2, 3}, usePhaseLength(5*time.Minute))
+	startUplink(cluster)
+	queueShard := cluster.Intercept
+	cluster.Intercept = func(envelope *nodetest.Envelope) {
+		if envelope.From == 0 && envelope.Message.Kind == wire.KindShardDelivery {
+			envelope.Message = envelope.Message.WithBody(make([]byte, len(envelope.Message.Body)))
+		}
+		queueShard(envelope)
+	}
+	start := cluster.Elapsed
+	for index, delay := range times {
+		workstation := cluster.Workstations[index]
+		workstation.Response = nil
+		cluster.RunAfter(delay, func() { workstation.StartUpload(workstation.Home) })
+	}
+	for cluster.Workstations[0].Response == nil && cluster.Elapsed-start < 4*time.Minute {
+		cluster.RunFor(time.Second)
+	}
+	if response := cluster.Workstations[0].Response; response == nil || response.Refusal == nil {
+		t.Fatalf("the response is %v, expected a refusal", response)
+	}
+	return cluster.Elapsed - start
+}
+
+func TestReplacementDoesNotDelayTheFailoverFromInvalidShards(t *testing.T) {
+	t.Parallel()
+	alone := measureTimeUntilRefusal(t, listSeconds(0))
+	replaced := measureTimeUntilRefusal(t, listSeconds(0, 18))
+	knownissue.ExpectFailure(t, "a replacement restarts the copies that show a gateway's fault", func() error {
+		if replaced > alone+5*time.Second {
+			return fmt.Errorf("the refusal took %v with a further update, expected %v as without", replaced, alone)
+		}
+		return nil
+	})
+}
+
+// Hospital 3 checks in and sends nothing. Its batch would take 8 s longer than that of hospital 0.
+func TestIncompleteBatchDoesNotWaitForASlowHospitalThatSendsNothing(t *testing.T) {
+	t.Parallel()
+	const workstationCount = 3
+	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, uplinkParameterCount, usePhaseLength(time.Minute))
+	name := cluster.Genesis.Membership.Hospitals[3].Name
+	cluster.ApproveChange(governance.Change{Kind: governance.SetLinkRate, Name: name, LinkMbitPerSecond: 1})
+	cluster.RunFor(2 * nodetest.PhaseTimeout)
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations[:2]...)
+	cluster.Validators[0].LinkRates.Send = uplinkBytesPerSecond * 30 / 12
+	actual := runArrivals(cluster, listSeconds(0, 0))
+	knownissue.ExpectFailure(t, "a gateway cannot know that the slowest hospital will send nothing", func() error {
+		if actual > 4*time.Second {
+			return fmt.Errorf("the receipts took %v, expected a pause of 3s", actual)
+		}
+		return nil
+	})
 }

@@ -14,8 +14,10 @@ type bundleList struct {
 	live []*bundle
 	// hasWastedDraft is set once a batch is discarded between the start of its shards and that of its manifest.
 	hasWastedDraft bool
-	remote         remoteFailures
-	normReports    normReports
+	// lateRejectionCount counts the own batches that a double submission has invalidated after the deadline.
+	lateRejectionCount int
+	remote             remoteFailures
+	normReports        normReports
 }
 
 // endBundle discards sealed. Its remaining submissions wait to be sealed again.
@@ -25,6 +27,7 @@ func (list *bundleList) endBundle(sealed *bundle) {
 		list.hasWastedDraft = true
 	}
 	list.recordRemoteFailure(sealed)
+	list.recordOwnRejection(sealed)
 	sealed.setState(bundleEnded)
 	sealed.parent = nil
 	sealed.releaseSubmissions()

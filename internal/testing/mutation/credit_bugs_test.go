@@ -61,4 +61,9 @@ var creditBugs = []bug{{
 	original:    "if isCountUsable && hasReturned {",
 	replacement: "if false {",
 	detectors:   []string{"agent.TestTrainerThatReturnsAfterTheRosterGetsTheNextRound"},
+}, {
+	name: "gateway: rejected replacements cost the original batch", file: "core/gateway/batch_replacement.go",
+	original:    "setOriginalBatch(replaced.submissions, true)",
+	replacement: "",
+	detectors:   []string{"core/gateway.TestRejectedReplacementsDoNotCostTheOriginalBatchItsCredit"},
 }}
