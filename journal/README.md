@@ -229,6 +229,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Rejected replacements cost the original batch its credit](bug-rejected-replacements.md) | |
 | [Uploads restart from the first byte, and their connections stall](bug-uploads-restart-from-the-first-byte.md) | |
 | [A slow local network costs punctual workstations their credit](bug-slow-local-network-costs-credit.md) | |
 | [A member never got the optimizer's state if only the model fit into a round](bug-optimizer-state-never-arrives.md) | |
