@@ -136,8 +136,9 @@ func (node *Node) Start() error {
 		Peers: node.peers, Log: node.log, Certifier: node.certifier, IsStateStale: node.isStateStale,
 		Artifacts: node.artifacts, GetState: func() *round.State { return node.state },
 		ListSources: func() []identity.PublicKey { return node.access.peerKeys }, ListArtifacts: node.listArtifacts,
-		GetStored:       func() *round.Context { return node.snapshots.stored },
-		InstallSnapshot: node.installSnapshot, Halt: node.history.haltOnConflict, RequestUpdate: node.requestUpdate,
+		ListLightGateways: func() []identity.PublicKey { return node.access.lightKeys },
+		GetStored:         func() *round.Context { return node.snapshots.stored },
+		InstallSnapshot:   node.installSnapshot, Halt: node.history.haltOnConflict, RequestUpdate: node.requestUpdate,
 	})
 	// A restore leaves a lost segment to the peers, and the first status must already count its entries as missing.
 	for _, start := range node.log.ListAbsentSegments() {

@@ -42,6 +42,8 @@ type Config struct {
 	GetStored func() *round.Context
 	// ListSources returns the validators that may be asked.
 	ListSources func() []identity.PublicKey
+	// ListLightGateways returns those that may send shards.
+	ListLightGateways func() []identity.PublicKey
 	// ListArtifacts returns the digests of the artifacts to hold, most urgent first, and a bound on their sizes.
 	ListArtifacts func() (digests []wire.Digest, maxSizeBytes int)
 	// InstallSnapshot replaces the state with a verified later one. verifier has reached its epoch.
@@ -142,6 +144,7 @@ func (service *Service) Update(computedDigests []wire.Digest) {
 	service.isSnapshotNeeded = len(snapshotItems) > 0
 	service.snapshots.Update(snapshotItems...)
 	service.updateSnapshotTransfer()
+	service.declineEarlyShards()
 	service.entries.Update(service.listEntryItems()...)
 	service.updateSegments()
 	service.fetchArtifacts(computedDigests)

@@ -82,6 +82,25 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 	return []transfer.Item{service.newItem(&service.snapshots, wire.KindSnapshot, message, sizeBytes, isCandidate)}
 }
 
+// declineEarlyShards frees the downlink for a snapshot that has taken stallTimeout. Shards have a higher priority, and
+// are of no use while f+1 validators are two rounds ahead. A gateway's probe later repeats those that are still needed.
+func (service *Service) declineEarlyShards() {
+	state, now := service.GetState(), service.Host.Now()
+	isAhead := func(status peers.Status) bool { return status.Round >= state.Domain.Round+2 }
+	if !service.isSnapshotNeeded || now.Sub(service.transfer.start) < stallTimeout ||
+		now.Sub(service.transfer.declinedAt) < transfer.StallTimeout ||
+		!service.Peers.IsConfirmed(state.Committee, isAhead) {
+		return
+	}
+	service.transfer.declinedAt = now
+	inbox := transfer.Inbox{Host: service.Host, Kind: wire.KindShardDelivery}
+	for _, key := range slices.Concat(service.ListSources(), service.ListLightGateways()) {
+		if key != service.Self && service.Peers.IsConnected(key) {
+			inbox.Decline(key)
+		}
+	}
+}
+
 // getMinSnapshotRound returns the first round that block sync is not expected to reach. A heartbeat only selects whom
 // to ask, so the snapshot itself must be of that round or a later one.
 func (service *Service) getMinSnapshotRound() uint64 {

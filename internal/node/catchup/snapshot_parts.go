@@ -33,6 +33,8 @@ type snapshotTransfer struct {
 	// blockTimeout is for how long the last installed snapshot has traveled, and 0 once the validator has caught up.
 	// Another one would be as old on arrival, so none is requested until no block has arrived for that long.
 	blockTimeout time.Duration
+	// declinedAt is when declineEarlyShards last sent its messages.
+	declinedAt time.Time
 }
 
 func (transfer *snapshotTransfer) recordInstallation(now time.Time) {
