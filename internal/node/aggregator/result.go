@@ -12,14 +12,21 @@ type aggregateAssembly struct {
 	isAllocating bool
 	aggregate    []int32
 	stripeCount  int
+	// digest is set by storeAggregate, whose first call sets isStoring.
+	digest    wire.Digest
+	isStoring bool
 }
 
 // updateResult stores the artifacts once all stripes are known, and then votes for them.
 func (aggregator *Aggregator) updateResult() {
 	if !aggregator.isPublishing {
 		hasInputs := aggregator.loadInputs()
-		if aggregator.updateAggregate() && hasInputs {
+		isComplete := aggregator.updateAggregate()
+		if isComplete && hasInputs {
 			aggregator.publish()
+		} else if isComplete && aggregator.State.Result != nil {
+			// The inputs may arrive after this aggregator is dropped, and the aggregate would then be downloaded again.
+			aggregator.storeAggregate()
 		}
 	}
 	// Other validators may supply every stripe, but the seed comes only from the own recovery of the secrets.
@@ -28,6 +35,7 @@ func (aggregator *Aggregator) updateResult() {
 	isReleaseOrdered := aggregator.State.CountRecoveryMessages() >= aggregator.State.Committee.GetThreshold()
 	if aggregator.vote != nil && aggregator.unsyncedCount == 0 && hasSeed && isReleaseOrdered {
 		aggregator.vote.Seed = aggregator.seed
+		aggregator.vote.Aggregate = aggregator.assembly.digest
 		aggregator.submit(protocol.PayloadResult, aggregator.vote)
 		aggregator.vote = nil
 	}
@@ -67,8 +75,8 @@ func (aggregator *Aggregator) publish() {
 	aggregator.isPublishing = true
 	aggregator.Statistics.UnmaskedAt = aggregator.GetWallTime()
 	aggregate, result := aggregator.assembly.aggregate, &protocol.Result{}
+	aggregator.storeAggregate()
 	aggregator.assembly.aggregate = nil
-	aggregator.storeArtifact(&result.Aggregate, field.AsBytes(aggregate), aggregator.Artifacts.WriteAggregate)
 	current := model.TrainingState{Model: aggregator.model.data, OptimizerState: aggregator.optimizerState.data}
 	aggregator.model = inputArtifact{}
 	aggregator.optimizerState = inputArtifact{}
@@ -94,6 +102,15 @@ func (aggregator *Aggregator) publish() {
 			aggregator.vote = result
 		}
 	})
+}
+
+// storeAggregate stores the complete aggregate. Further calls do nothing.
+func (aggregator *Aggregator) storeAggregate() {
+	if assembly := &aggregator.assembly; !assembly.isStoring {
+		assembly.isStoring = true
+		data := field.AsBytes(assembly.aggregate)
+		aggregator.storeArtifact(&assembly.digest, data, aggregator.Artifacts.WriteAggregate)
+	}
 }
 
 // storeArtifact sets digest to that of data, and syncs data with write.
