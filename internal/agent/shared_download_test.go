@@ -65,8 +65,8 @@ func (cluster *testCluster) installFrozenModel(backboneBytes int) {
 	requireNoError(cluster.t, cluster.newOperator(0).WaitForRoundEnd(cluster.t.Context(), round))
 }
 
-// startAgentOnDownlink is startTrainingAgent for a workstation that receives through link.
-func (cluster *testCluster) startAgentOnDownlink(index int, link *sharedDownlink) {
+// startAgentOnDownlink is startAgent for a workstation that receives through link.
+func (cluster *testCluster) startAgentOnDownlink(index int, link *sharedDownlink) (stop func()) {
 	options := Options{
 		Directory: cluster.getDirectory(index), Stdout: io.Discard, Stderr: io.Discard,
 		WrapRoundTripper: func(inner http.RoundTripper) http.RoundTripper {
@@ -74,8 +74,7 @@ func (cluster *testCluster) startAgentOnDownlink(index int, link *sharedDownlink
 		},
 		listen: cluster.newTrainerListener(index),
 	}
-	cluster.startInBackground(func(ctx context.Context) error { return Run(ctx, options) })
-	cluster.startTrainer(index)
+	return cluster.startInBackground(func(ctx context.Context) error { return Run(ctx, options) })
 }
 
 func (cluster *testCluster) countReceipts(index int) (count int) {
@@ -111,6 +110,7 @@ func checkFirstDownloads(t *testing.T, startInterval time.Duration) error {
 	link := &sharedDownlink{startedAt: time.Now(), queue: ratednet.Queue{BytesPerSecond: backboneBytes / 2}}
 	for index := range agentCount {
 		cluster.startAgentOnDownlink(index, link)
+		cluster.startTrainer(index)
 		time.Sleep(startInterval)
 	}
 	for index := 0; index < agentCount; {
