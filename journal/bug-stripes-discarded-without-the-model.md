@@ -8,8 +8,8 @@ and the validator downloaded the aggregate that it had just assembled.
 
 **Fix.** Once the round has its result, a complete aggregate is stored without those inputs (`storeAggregate`).
 
-**Measured.** One run each, on a loaded machine. Before, the workstation had no credit in the last 7 of 9 rounds. After, it had none while 30 MB of model and state arrived,
-which took 8 rounds because the shards left about 3.5 MB in each, and was credited in the ninth. The run ended there, so the trial's script, which asks for two credits, still failed.
+**Measured** on a loaded machine. Before, the workstation had no credit in the last 7 of 9 rounds of one run. After, in two runs, it had none for 8 and 9 rounds while 30 MB of model and state arrived,
+because the shards left about 3.5 MB in each. It was then credited in each remaining round.
 
 **Cost.** None measured.
 
