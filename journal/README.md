@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Downloads that still repeat bytes or do not finish](open-download-bugs.md) | |
 | [The first round is slower, and `full-size` is slower than the release](slower-first-round.md) | |
 | [Relays after the deadline, and after losses](relays-after-the-deadline.md) | |
 | [Replacing a batch in transit](replacing-batches.md) | |
@@ -229,6 +230,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A validator without the model received each aggregate twice](bug-stripes-discarded-without-the-model.md) | |
+| [Shards kept a returning validator from its snapshot](bug-shards-starve-the-snapshot.md) | |
 | [Rejected replacements cost the original batch its credit](bug-rejected-replacements.md) | |
 | [Uploads restart from the first byte, and their connections stall](bug-uploads-restart-from-the-first-byte.md) | |
 | [A slow local network costs punctual workstations their credit](bug-slow-local-network-costs-credit.md) | |
