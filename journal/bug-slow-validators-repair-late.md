@@ -16,6 +16,8 @@ A slow validator repaired nothing before the close, although its downlink had be
 
 In a copy of that scenario with 13 validators and 10 MB, the time from the close to the aggregate beside two liars fell from 21.9 to 2.2 s. Without faults it stayed at 1.3 s. That is one run each, with the [changes to relays](relays-after-the-deadline.md).
 
+**At full size it [only fell from 45 to 35 s](runs-with-spread-arrivals.md#what-stands-in-the-way).**
+
 ## Cost
 
 A slow validator may repair a head that a child then replaces, or whose sum nobody needs. That takes k shards of an idle downlink, and a later message of a source waits for one of them.

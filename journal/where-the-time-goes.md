@@ -1,5 +1,7 @@
 # Where the time goes
 
+The tables for spread arrivals, and a later one for `ten-times`, are [with those runs](runs-with-spread-arrivals.md).
+
 ## Question
 
 In a round at full size, when do half, 90% and all of the hospitals end each phase, what are their machines doing until then, and how far is that from the hardware's limit?
