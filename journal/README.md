@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [The figures of protocol 5](figures-of-protocol-5.md) | |
 | [Downloads that still repeat bytes or do not finish](open-download-bugs.md) | |
 | [The first round is slower, and `full-size` is slower than the release](slower-first-round.md) | |
 | [Relays after the deadline, and after losses](relays-after-the-deadline.md) | |
