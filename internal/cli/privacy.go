@@ -202,5 +202,9 @@ func describeAcceptance(change *governance.Change, accepted membership.Policy) s
 }
 
 func listMissingNames(names, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
+	sorted := slices.Sorted(slices.Values(others))
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isFound := slices.BinarySearch(sorted, name)
+		return isFound
+	})
 }

@@ -53,7 +53,8 @@ func checkEvaluators(source *membership.Membership, hospital string, consent *me
 		return nil
 	}
 	readers := source.Consents[hospital].Workstations
-	isOutsider := func(name string) bool { return !slices.Contains(readers, name) }
+	isReader := (&membership.Consent{Workstations: readers}).NewWorkstationFilter()
+	isOutsider := func(name string) bool { return !isReader(name) }
 	switch {
 	case !source.HasJoined(hospital):
 		return fmt.Errorf("the query evaluates a model of study %q, which hospital %q has not joined",
@@ -71,11 +72,12 @@ func (executor *Executor) checkChosenWorkstations(
 	executor.openDraft()
 	cohort := view.ListCohort()
 	isEnrolled := map[string]bool{}
+	isIncluded := consent.NewWorkstationFilter()
 	for _, id := range executor.draft.idsByHospital[hospital] {
 		workstation := &executor.draft.members.Workstations[id]
 		isEnrolled[workstation.Name] = !workstation.IsRevoked
 		_, isInCohort := slices.BinarySearch(cohort, workstation.Name)
-		if isInCohort && !consent.IncludesWorkstation(workstation.Name) {
+		if isInCohort && !isIncluded(workstation.Name) {
 			return fmt.Errorf("the consent omits workstation %q, without which no round of the cohort is published",
 				workstation.Name)
 		}

@@ -154,8 +154,9 @@ func listJoinedWorkstations(view *membership.Membership) map[string][]string {
 	}
 	names := map[string][]string{}
 	sizeBytes := 0
-	for _, workstation := range view.Workstations {
-		if !workstation.IsRevoked && !isSuspended[workstation.Hospital] && view.HasJoinedWith(&workstation) {
+	hasJoinedWith := view.NewJoinedFilter()
+	for index := range view.Workstations {
+		if workstation := &view.Workstations[index]; !isSuspended[workstation.Hospital] && hasJoinedWith(workstation) {
 			names[workstation.Hospital] = append(names[workstation.Hospital], workstation.Name)
 			sizeBytes += len(workstation.Name)
 		}

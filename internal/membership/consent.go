@@ -69,11 +69,8 @@ func (consent *Consent) ComputeHistory(previous *Consent) ConsentHistory {
 		}
 		return history
 	}
-	sorted := slices.Sorted(slices.Values(chosen))
-	isAdded := func(name string) bool {
-		_, isFound := slices.BinarySearch(sorted, name)
-		return !isFound
-	}
+	wasChosen := (&Consent{Workstations: chosen}).NewWorkstationFilter()
+	isAdded := func(name string) bool { return !wasChosen(name) }
 	isAdding := !isKnown ||
 		len(chosen) > 0 && (len(consent.Workstations) == 0 || slices.ContainsFunc(consent.Workstations, isAdded))
 	history.HasAddedWorkstations = history.HasAddedWorkstations || isAdding
@@ -114,6 +111,34 @@ func (consent *Consent) Validate() error {
 // IncludesWorkstation reports whether consent lets the hospital's workstation with name take part.
 func (consent *Consent) IncludesWorkstation(name string) bool {
 	return !consent.HasLeft && (len(consent.Workstations) == 0 || slices.Contains(consent.Workstations, name))
+}
+
+// NewWorkstationFilter is IncludesWorkstation for many names. It does not search the list for each.
+func (consent *Consent) NewWorkstationFilter() (isIncluded func(name string) bool) {
+	if consent.HasLeft || len(consent.Workstations) == 0 {
+		isEachIncluded := !consent.HasLeft
+		return func(string) bool { return isEachIncluded }
+	}
+	isNamed := make(map[string]bool, len(consent.Workstations))
+	for _, name := range consent.Workstations {
+		isNamed[name] = true
+	}
+	return func(name string) bool { return isNamed[name] }
+}
+
+// NewJoinedFilter is HasJoinedWith for many workstations.
+func (membership *Membership) NewJoinedFilter() (hasJoinedWith func(*Workstation) bool) {
+	filtersByHospital := map[string]func(string) bool{}
+	for index := range membership.Hospitals {
+		hospital := &membership.Hospitals[index]
+		if consent, hasAnswered := membership.FindConsent(hospital); hasAnswered {
+			filtersByHospital[hospital.Name] = consent.NewWorkstationFilter()
+		}
+	}
+	return func(workstation *Workstation) bool {
+		isIncluded := filtersByHospital[workstation.Hospital]
+		return !workstation.IsRevoked && isIncluded != nil && isIncluded(workstation.Name)
+	}
 }
 
 // RecordFirstKeys follows each change of the hospitals of previous.

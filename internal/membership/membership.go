@@ -122,6 +122,7 @@ func NewDirectory(membership *Membership) *Directory {
 		isRefusing[indexesByName[name]] = true
 	}
 	isInCohort := membership.NewCohortFilter()
+	hasJoinedWith := membership.NewJoinedFilter()
 	for id, workstation := range membership.Workstations {
 		index, isListed := indexesByName[workstation.Hospital]
 		if !isListed || workstation.IsRevoked {
@@ -131,8 +132,7 @@ func NewDirectory(membership *Membership) *Directory {
 		if membership.Hospitals[index].IsSuspended || membership.IsTrainingPaused() || !isInCohort(workstation.Name) {
 			continue
 		}
-		consent, hasAnswered := membership.FindConsent(&membership.Hospitals[index])
-		if !hasAnswered || !consent.IncludesWorkstation(workstation.Name) {
+		if !hasJoinedWith(&membership.Workstations[id]) {
 			continue
 		}
 		directory.activeCounts[index]++

@@ -80,6 +80,7 @@ func (manifest *Manifest) resolveOverrides(options InferOptions) (map[string]Rul
 
 // setRules applies rules or the defaults, and marks the variances. Averaged values must be finite.
 func (manifest *Manifest) setRules(tensors [][]byte, rules map[string]Rule) error {
+	runLengths := manifest.listVectorRunLengths()
 	for index := range manifest.Tensors {
 		spec := &manifest.Tensors[index]
 		rule, isChosen := rules[spec.getSourceName()]
@@ -101,7 +102,8 @@ func (manifest *Manifest) setRules(tensors [][]byte, rules map[string]Rule) erro
 			return err
 		}
 		_, hasVarianceName := findMeanName(spec.Name)
-		spec.RoundsTowardZero = !spec.IsComplex && (hasVarianceName || manifest.isUnnamedBatchNorm(index-1, tensors))
+		spec.RoundsTowardZero = !spec.IsComplex &&
+			(hasVarianceName || manifest.isUnnamedBatchNorm(index-1, tensors, runLengths))
 	}
 	indexes := manifest.indexByName()
 	for index, spec := range manifest.Tensors {

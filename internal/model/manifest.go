@@ -77,7 +77,8 @@ func (manifest *Manifest) Validate() error {
 		return errors.New("model manifest is missing")
 	}
 	if size := len(wire.Encode(manifest)); size > MaxManifestSize {
-		return fmt.Errorf("encoded manifest has %d bytes, expected at most %d", size, MaxManifestSize)
+		return fmt.Errorf("encoded manifest has %d bytes, expected at most %d; it lists %d tensors",
+			size, MaxManifestSize, len(manifest.Tensors))
 	}
 	if _, err := manifest.newLayout(); err != nil {
 		return err

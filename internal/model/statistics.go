@@ -25,6 +25,7 @@ type Statistics struct {
 // that is tied to it, has the name of one or RoundsTowardZero. No tensor occurs twice in the result.
 func (manifest *Manifest) ListStatistics() []Statistics {
 	indexes := manifest.indexByName()
+	runLengths := manifest.listVectorRunLengths()
 	// meanCandidates has an element for each name of a variance, which is -1 if that name leads to no mean.
 	meanCandidates := make([][]int, len(manifest.Tensors))
 	for index, spec := range manifest.Tensors {
@@ -32,7 +33,7 @@ func (manifest *Manifest) ListStatistics() []Statistics {
 		if spec.Rule != Averaged || spec.IsComplex || !isNamed && !spec.RoundsTowardZero {
 			continue
 		}
-		if !isNamed && (manifest.hasBatchNormShapes(index-1) || manifest.hasKerasBatchNormShapes(index-1)) {
+		if !isNamed && (manifest.hasBatchNormShapes(index-1) || manifest.hasKerasBatchNormShapes(index-1, runLengths)) {
 			meanName = manifest.Tensors[index-1].Name
 		}
 		candidate := -1
@@ -107,31 +108,37 @@ func (manifest *Manifest) hasBatchNormShapes(meanIndex int) bool {
 		digitRun.ReplaceAllString(mean.Name, "") == digitRun.ReplaceAllString(counter.Name, "")
 }
 
+// listVectorRunLengths returns, for each index, the number of consecutive float vectors of one shape that start there.
+func (manifest *Manifest) listVectorRunLengths() []int {
+	lengths := make([]int, len(manifest.Tensors))
+	for index, spec := range slices.Backward(manifest.Tensors) {
+		if !spec.DType.IsFloat() || len(spec.Shape) != 1 {
+			continue
+		}
+		lengths[index] = 1
+		if next := index + 1; next < len(lengths) && slices.Equal(spec.Shape, manifest.Tensors[next].Shape) {
+			lengths[index] += lengths[next]
+		}
+	}
+	return lengths
+}
+
 // hasKerasBatchNormShapes reports whether meanIndex is the third of four vectors of a positional model, as in Keras's
 // gamma, beta, moving_mean and moving_variance. Only whole such layers may follow, unlike the beta of a LayerNorm.
-func (manifest *Manifest) hasKerasBatchNormShapes(meanIndex int) bool {
+func (manifest *Manifest) hasKerasBatchNormShapes(meanIndex int, runLengths []int) bool {
 	const layerTensorCount = 4
-	if meanIndex < 2 {
+	if meanIndex < 2 || runLengths[meanIndex-2] == 0 || runLengths[meanIndex-2]%layerTensorCount != 0 {
 		return false
 	}
-	mean := manifest.Tensors[meanIndex]
-	count := 0
-	for _, spec := range manifest.Tensors[meanIndex-2:] {
-		if !spec.DType.IsFloat() || len(spec.Shape) != 1 || !slices.Equal(spec.Shape, mean.Shape) {
-			break
-		}
-		if count < layerTensorCount &&
-			digitRun.ReplaceAllString(spec.Name, "") != digitRun.ReplaceAllString(mean.Name, "") {
-			return false
-		}
-		count++
-	}
-	return count > 0 && count%layerTensorCount == 0
+	meanStem := digitRun.ReplaceAllString(manifest.Tensors[meanIndex].Name, "")
+	return !slices.ContainsFunc(manifest.Tensors[meanIndex-2:][:layerTensorCount], func(spec TensorSpec) bool {
+		return digitRun.ReplaceAllString(spec.Name, "") != meanStem
+	})
 }
 
 // isUnnamedBatchNorm adds a check of the initial values to that of the shapes. A bias of the same shape starts at zero
 // or has both signs, and would stop learning if it were kept positive like a variance.
-func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte) bool {
+func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte, runLengths []int) bool {
 	// The negative values may add up to maxShare of the positive ones.
 	isPositive := func(index int, maxShare float64) bool {
 		values := make([]float64, manifest.Tensors[index].CountElements())
@@ -144,7 +151,7 @@ func (manifest *Manifest) isUnnamedBatchNorm(meanIndex int, tensors [][]byte) bo
 		return positiveSum > 0 && negativeSum <= maxShare*positiveSum
 	}
 	// A trained gamma can have a few negative values.
-	isKerasLayer := manifest.hasKerasBatchNormShapes(meanIndex) && isPositive(meanIndex-2, 0.5) &&
+	isKerasLayer := manifest.hasKerasBatchNormShapes(meanIndex, runLengths) && isPositive(meanIndex-2, 0.5) &&
 		!isPositive(meanIndex-1, 0)
 	return (isKerasLayer || manifest.hasBatchNormShapes(meanIndex)) && isPositive(meanIndex+1, 0)
 }

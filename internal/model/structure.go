@@ -10,10 +10,18 @@ import (
 	"strings"
 
 	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/wire"
 )
+
+// maxTensorCount follows from MaxManifestSize, even for empty names.
+var maxTensorCount = MaxManifestSize / len(wire.Encode(TensorSpec{}))
 
 // readStructure returns the names, types, shapes and ties of the tensors of file, in positional order.
 func readStructure(file *safetensors.File) ([]TensorSpec, error) {
+	if len(file.Tensors) > maxTensorCount {
+		return nil, fmt.Errorf("model has %d tensors, expected at most as many as fit a manifest of %d bytes, which "+
+			"is below %d", len(file.Tensors), MaxManifestSize, maxTensorCount)
+	}
 	tensors := file.IndexByName()
 	ties, err := readTies(file.Metadata, tensors)
 	if err != nil {
@@ -68,7 +76,7 @@ func readTies(metadata map[string]string, tensors map[string]*safetensors.Tensor
 func readOrder(metadata map[string]string, names []string) ([]string, error) {
 	text, exists := metadata[OrderKey]
 	if !exists {
-		slices.SortStableFunc(names, compareNaturally)
+		sortNaturally(names)
 		return names, nil
 	}
 	var order []string
@@ -94,10 +102,19 @@ func readOrder(metadata map[string]string, names []string) ([]string, error) {
 
 var digitRun = regexp.MustCompile(`[0-9]+`)
 
-// compareNaturally compares runs of up to 20 digits by value, so that "layer2" precedes "layer10".
-func compareNaturally(left, right string) int {
-	padNumbers := func(name string) string {
-		return digitRun.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+// sortNaturally compares runs of up to 20 digits by value, so that "layer2" precedes "layer10".
+func sortNaturally(names []string) {
+	type sortKey struct{ padded, name string }
+	keys := make([]sortKey, len(names))
+	for index, name := range names {
+		keys[index] = sortKey{digitRun.ReplaceAllStringFunc(name, padNumber), name}
 	}
-	return cmp.Or(cmp.Compare(padNumbers(left), padNumbers(right)), cmp.Compare(left, right))
+	slices.SortStableFunc(keys, func(left, right sortKey) int {
+		return cmp.Or(cmp.Compare(left.padded, right.padded), cmp.Compare(left.name, right.name))
+	})
+	for index, key := range keys {
+		names[index] = key.name
+	}
 }
+
+func padNumber(digits string) string { return fmt.Sprintf("%020s", digits) }

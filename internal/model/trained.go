@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,10 +40,28 @@ func (manifest *Manifest) removeAliases(tensors []safetensors.Tensor) []safetens
 		_, exists := indexes[tensor.Name]
 		return exists
 	}
+	var sources []safetensors.Tensor
+	for _, tensor := range tensors {
+		if isListed(tensor) {
+			sources = append(sources, tensor)
+		}
+	}
+	if len(sources) == len(tensors) {
+		return tensors
+	}
+	slices.SortStableFunc(sources, compareContents)
 	return slices.DeleteFunc(slices.Clone(tensors), func(alias safetensors.Tensor) bool {
-		return !isListed(alias) && slices.ContainsFunc(tensors, func(source safetensors.Tensor) bool {
-			return isListed(source) && source.DType == alias.DType && slices.Equal(source.Shape, alias.Shape) &&
-				bytes.Equal(source.Data, alias.Data)
-		})
+		if isListed(alias) {
+			return false
+		}
+		_, hasSource := slices.BinarySearchFunc(sources, alias, compareContents)
+		return hasSource
 	})
+}
+
+func compareContents(left, right safetensors.Tensor) int {
+	if order := cmp.Or(cmp.Compare(left.DType, right.DType), slices.Compare(left.Shape, right.Shape)); order != 0 {
+		return order
+	}
+	return bytes.Compare(left.Data, right.Data)
 }

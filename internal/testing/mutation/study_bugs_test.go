@@ -45,9 +45,9 @@ var studyBugs = []bug{{
 	replacement: "",
 	detectors:   []string{"round.TestChangedTermsNeedConsentAgain"},
 }, {
-	name: "terms: a workstation takes part without consent", file: "membership/membership.go",
-	original:    " || !consent.IncludesWorkstation(workstation.Name)",
-	replacement: " && !consent.HasLeft",
+	name: "terms: a workstation takes part without consent", file: "membership/consent.go",
+	original:    "isIncluded != nil && isIncluded(workstation.Name)",
+	replacement: "(isIncluded == nil || !membership.Consents[workstation.Hospital].HasLeft)",
 	detectors:   []string{"round.TestOnlyChosenWorkstationsOfJoinedHospitalsAreEligible"},
 }, {
 	name: "terms: a vote accepts the policy for study 0", file: "governance/privacy.go",
