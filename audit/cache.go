@@ -82,6 +82,18 @@ func (cache cache) loadValue(frontier auditlog.Frontier, value any) (isFound, is
 	return false, false
 }
 
+// storeMark records name, which need not follow from a prefix.
+func (cache cache) storeMark(name string) {
+	if cache.directory != "" && durable.CreateDirectory(cache.directory, 0o700) == nil {
+		_ = durable.ReplaceFile(filepath.Join(cache.directory, name), nil, 0o600)
+	}
+}
+
+func (cache cache) hasMark(name string) bool {
+	_, err := os.Stat(filepath.Join(cache.directory, name))
+	return cache.directory != "" && err == nil
+}
+
 // deleteOldValues keeps the values of the keptCount longest prefixes.
 func (cache cache) deleteOldValues(keptCount int) {
 	if cache.directory == "" {

@@ -50,7 +50,7 @@ type witnessRequirement struct {
 	quorum         *policyNode
 	// size is the number of entries that recent cosignatures cover under the policy.
 	size int64
-	// timestampErrors names each cosignature that is not recent because it is dated in the future.
+	// timestampErrors names each cosignature that is not recent because it is or was dated in the future.
 	timestampErrors []error
 }
 
@@ -78,7 +78,7 @@ func (genesis *Genesis) RequireWitnesses(options WitnessOptions) (*Genesis, erro
 			}
 			cosigners = append(cosigners, witness.name)
 			witnessed.cosigners = append(witnessed.cosigners, witness)
-			if err := witness.checkTimestamp(signedAt); err != nil {
+			if err := witness.checkTimestamp(head, signedAt); err != nil {
 				requirement.timestampErrors = append(requirement.timestampErrors, err)
 			} else if !signedAt.Before(requirement.notBefore) {
 				cosignedSizes[witness] = max(cosignedSizes[witness], head.Size)
@@ -130,13 +130,21 @@ func (node *policyNode) verifyCosignature(head auditlog.Head, signedNote string)
 	return opened.Sigs[0], signedAt, err
 }
 
-// checkTimestamp refuses a time in the future, with which one cosignature would count as recent until then.
-func (node *policyNode) checkTimestamp(signedAt time.Time) error {
+// checkTimestamp refuses a time in the future, with which one cosignature would count as recent until then. It
+// records the refusal, because that cosignature says nothing about the log once its time has come either.
+func (node *policyNode) checkTimestamp(head auditlog.Head, signedAt time.Time) error {
 	// The timestamp is unsigned, and its largest values overflow the comparisons of package time.
 	unixSeconds, now := uint64(signedAt.Unix()), time.Now()
+	refusals := newCache(head.Ledger, "postdated-cosignatures")
+	name := fmt.Sprintf("%08x-%d-%d", node.verifier.KeyHash(), head.Size, unixSeconds)
 	if unixSeconds > uint64(now.Add(maxWitnessClockLead).Unix()) {
+		refusals.storeMark(name)
 		return fmt.Errorf("the cosignature of witness %s is dated %d s ahead of this machine's clock, expected at "+
 			"most %v; check both clocks", node.name, unixSeconds-uint64(now.Unix()), maxWitnessClockLead)
+	}
+	if refusals.hasMark(name) {
+		return fmt.Errorf("the cosignature of witness %s was seen before its date, %s; fetch a later one",
+			node.name, formatTime(signedAt))
 	}
 	return nil
 }

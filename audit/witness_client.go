@@ -51,7 +51,7 @@ func (directory *logDirectory) requestCosignature(
 			if err != nil {
 				return note.Signature{}, err
 			}
-			return signature, witness.checkTimestamp(signedAt)
+			return signature, witness.checkTimestamp(directory.head, signedAt)
 		}
 		oldSize, err = witness.parseRefusal(status, body, oldSize, directory.head.Size)
 		if err != nil {

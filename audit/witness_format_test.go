@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cosignature "github.com/transparency-dev/formats/note"
@@ -42,6 +43,25 @@ func TestCosignatureFromTheFutureIsNotRecent(t *testing.T) {
 	requireSuccess(t, verifyWith(log.cosignHeadAt(t, now+3600, "b"), log.cosignHeadAt(t, now, "c")))
 	rewritten := newTestLog(log.genesis).publishRound(1)
 	requireError(t, verifyWith(rewritten.cosignHeadAt(t, now+3600, "b")), ErrFork, "witness b")
+}
+
+func TestRefusedCosignatureIsNotRecentOnceItsTimeHasCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(getTestHour(1000)))
+		log := newTestLog(newTestGenesis(8)).publishRound(0)
+		verifyWith := func(file witnessedFile) error {
+			genesis, err := log.requireWitnesses(t, 0, file, log.cosignHeadAt(t, time.Now().Unix(), "a"))
+			requireSuccess(t, err)
+			_, err = Verify(t.Context(), genesis, log.writeDirectory(t))
+			return err
+		}
+		const lead = 365 * 24 * time.Hour
+		postdated := log.cosignHeadAt(t, time.Now().Add(lead).Unix(), "b")
+		requireError(t, verifyWith(postdated), ErrIncomplete, "witness b is dated")
+		time.Sleep(lead + time.Second)
+		requireError(t, verifyWith(postdated), ErrIncomplete, "witness b was seen before its date")
+		requireSuccess(t, verifyWith(log.cosignHeadAt(t, time.Now().Unix(), "b")))
+	})
 }
 
 func TestCosignaturesThatC2SPForbidsAreRefused(t *testing.T) {
