@@ -43,7 +43,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 	configuration := flags.StringArray("configuration", nil, "a value for all trainers, as `KEY=VALUE` (repeatable)")
 	auditors := flags.StringArray("auditor", nil, "an auditor, who may read the log, as `NAME=KEY` (repeatable)")
 	modelAuditors := flags.StringArray("model-auditor", nil,
-		"an auditor who may also download all models and aggregates, as `NAME=KEY` (repeatable)")
+		"an auditor who may also download the models and aggregates of the study default, as `NAME=KEY` (repeatable)")
 	outputPath := flags.String("output", "draft.json", "the file to write")
 	requireFlags(command, "name", "model")
 	return configureReportCommand(command, func(requestPaths []string) (*report, error) {

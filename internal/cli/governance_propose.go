@@ -108,7 +108,8 @@ func newAddAuditorCommand() *cobra.Command {
 			draft.CanReadModels = canReadModels
 			return parseChange(ctx, draft, arguments)
 		})
-	command.Flags().BoolVar(&canReadModels, "models", false, "also let it download all models and aggregates")
+	command.Flags().BoolVar(&canReadModels, "models", false,
+		"also let it download the models and aggregates of the study default, but of no other study or query")
 	return command
 }
 

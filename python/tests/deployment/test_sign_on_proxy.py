@@ -6,6 +6,7 @@ import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import requests
@@ -62,6 +63,8 @@ def test_only_the_group_reads_the_dashboard(tmp_path, monkeypatch):
             session = requests.Session()
             form = session.get(url)
             assert form.url.startswith(f"http://{provider}/")
+            # A provider may have the claim "groups" without such a scope.
+            assert parse_qs(urlsplit(form.url).query)["scope"] == ["openid email profile"]
             return session, session.post(form.url, data={"sub": name})
 
         for path, expected in {"/": 302, "/metrics": 302, "/api/state": 401, "/api/receipt": 401}.items():
