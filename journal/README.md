@@ -231,6 +231,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A cosignature from the future became recent once its time had come](bug-postdated-cosignature.md) | |
+| [The manual was wrong about model auditors, the sign-on's scope and omitted tensors](bug-manual-on-auditors-scopes-and-omitted-tensors.md) | |
 | [A validator without the model received each aggregate twice](bug-stripes-discarded-without-the-model.md) | |
 | [Shards kept a returning validator from its snapshot](bug-shards-starve-the-snapshot.md) | |
 | [Rejected replacements cost the original batch its credit](bug-rejected-replacements.md) | |
