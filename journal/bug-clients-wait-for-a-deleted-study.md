@@ -1,7 +1,11 @@
-# Clients keep waiting for a study that is left or deleted
+# Clients kept waiting for a study that was left or deleted
 
-Open, and no fix has been tried. **Found by** a model's trial of clients and governance. [The known issues](../docs/known-issues.md) say how it shows.
+**Found by** a model's trial of clients and governance.
 
-**Cause.** The list of studies omits deleted ones, so an agent never sees their end. An agent and a member's command also retry a final refusal.
+| Symptom | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| The agent of a deleted study reported `refused`, and never exited | The list of studies omits deleted ones | The client asks for its study by name, and a deleted one counts as ended. Listing them all would send up to 65,536 names each second | `agent.TestAgentOfADeletedStudyExits` |
+| An interrupted round stayed `unknown` after the hospital had left | The agent kept it out of the backlog until it got a task | The first refusal returns it. Missed rounds are then checked too, with the study's ID as the own gateway states it | `agent.TestRestartCompletesTheRecordOfALeftStudy` |
+| A member's command repeated a refusal for 30 minutes | It counted each refusal as a failed call | Equal refusals of n−f validators are final. f+1 could all lag behind a new study | `agent.TestMemberCommandReturnsTheRefusalOfADeletedStudy` |
 
-**Expected to fail:** `agent.TestRestartCompletesTheRecordOfALeftStudy`, `agent.TestAgentOfADeletedStudyExits`, `agent.TestMemberCommandReturnsTheRefusalOfADeletedStudy`.
+**Cost.** That refusal takes a second, after which the command asks all validators.

@@ -95,6 +95,8 @@ type Client struct {
 	latestCredit atomic.Pointer[auditlog.Contribution]
 	// studyID is 0 until a certified task or opening has named study.
 	studyID atomic.Uint32
+	// statedStudyID is the ID that a gateway of the own hospital has stated for study, or 0.
+	statedStudyID atomic.Uint32
 	// latestTaskIndex is the log index of the latest task.
 	latestTaskIndex atomic.Int64
 	// By the name of the operation, artifacts holds the latest *partialArtifact that downloadArtifact has completed,

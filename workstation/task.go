@@ -123,12 +123,13 @@ func (attempt *attempt) callForStudy(ctx context.Context, request protocol.Reque
 	client := attempt.client
 	request.Study = membership.StudyID(client.studyID.Load())
 	if request.Study != 0 || client.study == membership.FoundingStudyName {
-		response, err := attempt.call(ctx, request)
+		response, err := attempt.callFollowingGateways(ctx, request)
 		if !isNotJoined(err) {
 			return response, err
 		}
 	}
-	list, err := attempt.call(ctx, protocol.Request{Operation: protocol.ListStudies})
+	listRequest := protocol.Request{Operation: protocol.ListStudies, StudyName: client.study}
+	list, err := attempt.callFollowingGateways(ctx, listRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +139,10 @@ func (attempt *attempt) callForStudy(ctx context.Context, request protocol.Reque
 	index := slices.IndexFunc(list.Studies, func(study protocol.StudyStatus) bool { return study.Name == client.study })
 	if index >= 0 {
 		request.Study = list.Studies[index].ID
-		response, err := attempt.call(ctx, request)
+		if attempt.isAtOwnGateway() {
+			client.statedStudyID.Store(uint32(request.Study))
+		}
+		response, err := attempt.callFollowingGateways(ctx, request)
 		if !isNotJoined(err) {
 			return response, err
 		}
@@ -190,7 +194,8 @@ func (client *Client) GetStudyID(ctx context.Context) (id uint32, err error) {
 	if client.study != membership.FoundingStudyName && client.studyID.Load() == 0 {
 		_, err = client.WaitForTask(ctx, 0)
 	}
-	if id = client.studyID.Load(); id != 0 {
+	// No task certifies the ID of a study that the hospital has left, or that is deleted.
+	if id = cmp.Or(client.studyID.Load(), client.statedStudyID.Load()); id != 0 {
 		return id, nil
 	}
 	return 0, err

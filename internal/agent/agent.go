@@ -43,6 +43,8 @@ type agent struct {
 	hasRunRound bool
 	// lastRecordedRound is that of the latest record, or 0.
 	lastRecordedRound uint64
+	// interruptedRound is the round that resumeRound may still enter, or 0.
+	interruptedRound uint64
 	// minTaskNumber is the least number of a task that no round is known to have used.
 	minTaskNumber uint64
 	// reportedSampleCount replaces Options.SampleCount unless it is 0.
@@ -219,6 +221,8 @@ func (agent *agent) waitAfterTaskFailure(ctx context.Context, err error) error {
 		agent.recordStudyState(stateRefusedPrefix + refusal.Reason)
 		agent.stopAdvanceRun(err)
 		agent.slots.withdraw(agent.Study)
+		agent.abandonInterruptedRound()
+		agent.missed.scheduleChecks(nil, nil)
 	}
 	return agent.waitAfterRefusal(ctx, err)
 }

@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 func TestAgentOfADeletedStudyExits(t *testing.T) {
@@ -29,6 +28,6 @@ func TestAgentOfADeletedStudyExits(t *testing.T) {
 		cluster.applyChange(governance.Change{Kind: governance.EndStudy, Study: 1})
 		requireNoError(t, checkExit())
 		cluster.applyChange(governance.Change{Kind: governance.DeleteStudy, Study: 1})
-		knownissue.ExpectFailure(t, "the agent of a deleted study never exits", checkExit)
+		requireNoError(t, checkExit())
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -57,8 +56,5 @@ func TestRestartCompletesTheRecordOfAJoinedStudy(t *testing.T) {
 }
 
 func TestRestartCompletesTheRecordOfALeftStudy(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		knownissue.ExpectFailure(t, "an interrupted round stays unknown after the hospital has left its study",
-			func() error { return checkInterruptedRecord(t, true) })
-	})
+	runInVirtualTime(t, func(t *testing.T) { requireNoError(t, checkInterruptedRecord(t, true)) })
 }

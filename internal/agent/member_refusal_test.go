@@ -9,7 +9,6 @@ import (
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 func TestMemberCommandReturnsTheRefusalOfADeletedStudy(t *testing.T) {
@@ -35,7 +34,6 @@ func TestMemberCommandReturnsTheRefusalOfADeletedStudy(t *testing.T) {
 			return nil
 		}
 		requireNoError(t, checkRefusal(validatorClient))
-		knownissue.ExpectFailure(t, "a member's command repeats a request that all validators refuse",
-			func() error { return checkRefusal(memberClient) })
+		requireNoError(t, checkRefusal(memberClient))
 	})
 }

@@ -34,6 +34,8 @@ type Options struct {
 
 	// isDirectoryOwner is set by Run, which locks Directory.
 	isDirectoryOwner bool
+	// onTrustSaved, if not nil, follows each change of the study's trust.
+	onTrustSaved func()
 	// listen, if not nil, replaces the trainer's Unix socket in the directory of a study.
 	listen func(Directory) net.Listener
 }
@@ -68,7 +70,8 @@ func Run(ctx context.Context, options Options) error {
 		slots = newTrainerSlots(configuration.MaxRunningTrainers)
 	}
 	var agents []*agent
-	for _, study := range studies {
+	for index, study := range studies {
+		study.onTrustSaved = func() { agents[index].shareGateways(agents) }
 		agent, err := newAgent(study, shared)
 		if err != nil {
 			return err
@@ -76,6 +79,9 @@ func Run(ctx context.Context, options Options) error {
 		defer agent.client.Close()
 		agent.slots = slots
 		agents = append(agents, agent)
+	}
+	for _, agent := range agents {
+		agent.shareGateways(agents)
 	}
 	defer startStandbySupervisor(ctx, options, shared.Logger)()
 	group, groupContext := errgroup.WithContext(ctx)

@@ -13,20 +13,30 @@ import (
 // it checks in with new secrets. The ledger admits one check-in of a workstation, and the client masks only with the
 // secrets of a check-in on the roster, so the secrets of either process mask at most one update.
 func (agent *agent) resumeRound(ctx context.Context, record *Record) error {
+	agent.interruptedRound = record.Round
 	task, err := agent.waitForTask(ctx, agent.minTaskNumber)
 	var round *workstation.Round
 	if err == nil && task.GetTaskNumber() == record.getTaskNumber() {
 		round, err = agent.waitForNextRound(ctx, task, record.Round)
 	}
 	if round != nil && round.GetNumber() == record.Round {
-		if round.WasCheckInOpen() || agent.held != nil {
+		if agent.interruptedRound != 0 && (round.WasCheckInOpen() || agent.held != nil) {
+			agent.interruptedRound = 0
 			return agent.runRound(ctx, round, record)
 		}
 		agent.stopAdvanceRun(errRoundEnded)
 		agent.minTaskNumber = record.Round + 1
 	}
-	agent.backlog.addRounds(record.Round)
+	agent.abandonInterruptedRound()
 	return err
+}
+
+// abandonInterruptedRound leaves the record of resumeRound to the backlog.
+func (agent *agent) abandonInterruptedRound() {
+	if agent.interruptedRound != 0 {
+		agent.backlog.addRounds(agent.interruptedRound)
+		agent.interruptedRound = 0
+	}
 }
 
 // isEarlierRecordValid reports whether the record of an earlier process outranks this participation's failure. An

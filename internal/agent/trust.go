@@ -85,7 +85,20 @@ func (options Options) saveTrust(trust []byte) error {
 	if !options.isDirectoryOwner {
 		return nil
 	}
+	if options.onTrustSaved != nil {
+		defer options.onTrustSaved()
+	}
 	return durable.ReplaceFile(options.Directory.getTrustPath(), trust, 0o600)
+}
+
+// shareGateways tells the agents of the other studies what this one has verified. A gateway may fail before it has told
+// them itself.
+func (agent *agent) shareGateways(agents []*agent) {
+	for _, other := range agents {
+		if err := other.client.AdoptGateways(agent.client); err != nil {
+			other.logger.Warn("cannot adopt the validators of another study", "source", agent.Study, "error", err)
+		}
+	}
 }
 
 // saveConflict stores the evidence in err, if it has any, and returns err.

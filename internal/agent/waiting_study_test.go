@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -60,11 +59,44 @@ func TestWaitingStudyFollowsANewStandbyOrAddress(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) { requireNoError(t, checkCreditAfterPause(t, usesStandby, false)) })
 		})
 		t.Run(name+" during the pause", func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T) {
-				knownissue.ExpectFailure(t, "a study's client learns gateways only from its own rounds", func() error {
-					return checkCreditAfterPause(t, usesStandby, true)
-				})
-			})
+			runInVirtualTime(t, func(t *testing.T) { requireNoError(t, checkCreditAfterPause(t, usesStandby, true)) })
 		})
 	}
+}
+
+func TestStudyThatIsNotJoinedFollowsANewAddress(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		address := cluster.allowNewAddress(0)
+		cluster.createStudy(membership.Plan{Name: "lung"}, nil, nil, 0, 1, 2, 3)
+		cluster.submitConsent("lung", 0, true)
+		cluster.startStudyWorkstations("lung", 0, 1, 2, 3)
+		cluster.waitForState(0, "lung", "has left")
+		cluster.applyChange(newAddressChange(address))
+		time.Sleep(5 * time.Second)
+		cluster.moveValidator(address)
+		time.Sleep(5 * time.Second)
+		cluster.submitConsent("lung", 0, false)
+		cluster.waitForCredits(0, "lung", 1)
+	})
+}
+
+// Only the agent of study 0 runs during the move, so the other study's trust.json is outdated at the restart.
+func TestRestartedStudyTakesTheLaterAddressOfAnother(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		address := cluster.allowNewAddress(0)
+		cluster.createStudy(membership.Plan{Name: "lung"}, nil, nil, 0, 1, 2, 3)
+		cluster.startStudyWorkstations("lung", 1, 2, 3)
+		_, stop := cluster.startStudyAgent(0, Options{Study: "lung"})
+		cluster.waitForState(0, "lung", stateActive)
+		stop()
+		_, stop = cluster.startStudyAgent(0, Options{})
+		cluster.applyChange(newAddressChange(address))
+		time.Sleep(5 * time.Second)
+		stop()
+		cluster.moveValidator(address)
+		cluster.startStudyWorkstations("lung", 0)
+		cluster.waitForCredits(0, "lung", 1)
+	})
 }

@@ -223,7 +223,8 @@ func (source readerSource) AnswerTask() {
 }
 
 func (source readerSource) AnswerStudyList() {
-	if fetched := source.light.reader.readAgreed(protocol.Request{Operation: protocol.ListStudies}); fetched != nil {
+	request := protocol.Request{Operation: protocol.ListStudies, StudyName: source.request.StudyName}
+	if fetched := source.light.reader.readAgreed(request); fetched != nil {
 		source.respond(protocol.Response{Refusal: fetched.Refusal, Studies: fetched.Studies})
 	}
 }

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 )
@@ -48,19 +50,50 @@ func (tracker *demandTracker) listAwaitedStudies(isIdle bool) (awaited []members
 	return awaited
 }
 
+// countWaitingHospitals includes those whose workstations wait at another hospital's validator. That one may lie, so it
+// is believed about only one hospital that has a gateway in service. Faulty validators alone then stay below the count
+// that ends a backoff.
 func (tracker *demandTracker) countWaitingHospitals(study *membership.Membership) (hospitalCount int) {
+	id := study.GetID()
 	isWaitingAt := func(key identity.PublicKey) bool {
 		awaited := tracker.peers.GetStatus(key).AwaitedStudies
 		if key == tracker.self {
 			awaited = tracker.sessions.AwaitedStudies
 		}
-		return awaited.Contains(study.GetID()) && tracker.peers.IsConnected(key)
+		return awaited.Contains(id) && tracker.peers.IsConnected(key)
 	}
+	isInService := func(key identity.PublicKey) bool {
+		return tracker.peers.IsConnected(key) && !tracker.peers.GetStatus(key).IsOutOfService
+	}
+	demands := tracker.listRemoteDemands(study)
+	bypassedCount := 0
 	for index := range study.Hospitals {
 		hospital := &study.Hospitals[index]
-		if (isWaitingAt(hospital.Key) || isWaitingAt(hospital.Standby.Key)) && study.IsJoinedBy(hospital) {
+		switch {
+		case !study.IsJoinedBy(hospital):
+		case isWaitingAt(hospital.Key) || isWaitingAt(hospital.Standby.Key):
+			hospitalCount++
+		case !slices.ContainsFunc(demands, func(demand *peers.RemoteDemand) bool { return demand.Contains(id, index) }):
+		case isInService(hospital.Key) || isInService(hospital.Standby.Key):
+			bypassedCount = 1
+		default:
 			hospitalCount++
 		}
 	}
-	return hospitalCount
+	return hospitalCount + bypassedCount
+}
+
+// listRemoteDemands returns those of the connected validators that have one.
+func (tracker *demandTracker) listRemoteDemands(study *membership.Membership) (demands []*peers.RemoteDemand) {
+	for index := range study.Hospitals {
+		hospital := &study.Hospitals[index]
+		demand := tracker.peers.GetStatus(hospital.Key).RemoteDemand
+		if hospital.Key == tracker.self {
+			demand = tracker.sessions.RemoteDemand
+		}
+		if demand != nil && !hospital.IsMember && tracker.peers.IsConnected(hospital.Key) {
+			demands = append(demands, demand)
+		}
+	}
+	return demands
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // checkBackoffEnd returns an error unless a study gets a round soon after all its workstations have returned. With
@@ -39,7 +37,7 @@ func TestWorkstationsThatHaveFailedOverEndTheBackoff(t *testing.T) {
 	if err := checkBackoffEnd(t, false); err != nil {
 		t.Fatalf("without a failover: %v", err)
 	}
-	knownissue.ExpectFailure(t, "a gateway reports only its own waiting workstations", func() error {
-		return checkBackoffEnd(t, true)
-	})
+	if err := checkBackoffEnd(t, true); err != nil {
+		t.Fatal(err)
+	}
 }

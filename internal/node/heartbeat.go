@@ -30,6 +30,7 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 	}
 	status.HasWaitingWorkstations = sender.sessions.HasWaitingWorkstations(sender.peers.GetContactTimeout())
 	status.AwaitedStudies = sender.sessions.AwaitedStudies
+	status.RemoteDemand = sender.sessions.RemoteDemand
 	roles := sender.roleManager.roles
 	status.IsOutOfService = roles == nil || sender.lag.isInEndedPhase() ||
 		!sender.peers.IsHeardByQuorum(sender.state.Committee)

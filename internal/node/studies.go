@@ -103,7 +103,14 @@ func (source *logSource) AnswerStudyList() {
 	members := source.node.state.Membership
 	hospital := membership.FindHospital(members.Hospitals, source.node.access.GetHospital(source.request.Key))
 	response := &protocol.Response{}
-	for _, study := range members.ListStudies() {
+	studies := members.ListStudies()
+	if name := source.request.StudyName; name != "" {
+		studies = slices.DeleteFunc(studies, func(study *membership.Study) bool { return study.GetName() != name })
+		if id, isKnown := members.FindStudy(name); isKnown && len(studies) == 0 {
+			response.Studies = []protocol.StudyStatus{{ID: id, Name: name, IsEnded: true}} // It is deleted.
+		}
+	}
+	for _, study := range studies {
 		response.Studies = append(response.Studies, protocol.StudyStatus{
 			ID: study.GetID(), Name: study.GetName(), IsPaused: study.IsTrainingPaused(), IsEnded: study.IsEnded,
 			IsJoined: hospital >= 0 && study.IsJoinedBy(&members.Hospitals[hospital]),

@@ -120,6 +120,10 @@ type Request struct {
 	// Study is the one that the request reads. Except for GetGovernance, the client must have joined it.
 	Study      membership.StudyID `cbor:",omitempty"`
 	IsAnyStudy bool               `cbor:",omitempty"`
+	// StudyName limits ListStudies to that study, which may be deleted.
+	StudyName string `cbor:",omitempty"`
+	// KnownGateways makes ListStudies, and a GetOpening that waits for Study, report a change of the gateways.
+	KnownGateways *KnownGateways `cbor:",omitempty"`
 	// IsRoundEnded asks GetOpening for a round before the latest.
 	IsRoundEnded bool `cbor:",omitempty"`
 	// Evidence accompanies Countersignature in a round with two mask layers.
@@ -187,6 +191,8 @@ type Response struct {
 	Studies       []StudyStatus        `cbor:",omitempty"`
 	Proofs        []auditlog.Proof     `cbor:",omitempty"`
 	Head          *BatchCertificate    `cbor:",omitempty"`
+	// HasNewGateways replaces the answer if a later round has other gateways than Request.KnownGateways.
+	HasNewGateways bool `cbor:",omitempty"`
 	// Body travels after the header, as the frame's raw bytes.
 	Body []byte `cbor:"-"`
 	// ScannedBytes is the size of the log entries that were searched for the answer. The client is charged for them.

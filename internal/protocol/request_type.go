@@ -60,7 +60,7 @@ var requestTypes = map[Operation]requestType{
 	ConfirmLoss:      {checkInLimits, func(r *Request) []any { return []any{&r.Hospitals} }},
 	ListModels:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Study} }},
 	GetTask:          {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest, &r.Start, &r.Round} }},
-	ListStudies:      {scalarLimits, func(*Request) []any { return nil }},
+	ListStudies:      {scalarLimits, func(r *Request) []any { return []any{&r.StudyName, &r.KnownGateways} }},
 	CheckArtifact:    {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest} }},
 
 	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},
@@ -73,7 +73,10 @@ func listUploadArguments(request *Request) []any {
 func listRound(request *Request) []any { return []any{&request.Round} }
 
 func listOpeningArguments(request *Request) []any {
-	return []any{&request.Round, &request.KnownSizes, &request.IsRoundEnded, &request.Study, &request.IsAnyStudy}
+	return []any{
+		&request.Round, &request.KnownSizes, &request.IsRoundEnded, &request.Study, &request.IsAnyStudy,
+		&request.KnownGateways,
+	}
 }
 
 func listRange(request *Request) []any { return []any{&request.Start, &request.End} }

@@ -71,7 +71,7 @@ func (state *State) scheduleStudy(view StudyView, isHalted bool) {
 	}
 	previousDigest := view.Task.Digest
 	state.updateTask(view, isUsedUp, isHalted)
-	isTaskChanged := view.Task.Digest != previousDigest
+	isTaskChanged := view.Task.Digest != previousDigest && !state.hasOnlyRepeatedConsents(view)
 	if isOwnRound && !isUsedUp && settings.TrainingTime == 0 {
 		// The trainers' runs have ended with the round, and they wait for a higher number. That alone ends no backoff.
 		state.updateTask(view, true, isHalted)
@@ -93,6 +93,15 @@ func (state *State) scheduleStudy(view StudyView, isHalted bool) {
 		delay := max(trainingDelay, min(periodDelay, schedule.Due.GetRemaining(state.UnixMillis)))
 		schedule.Due = DueTime{state.UnixMillis, membership.Duration(delay)}
 	}
+}
+
+// hasOnlyRepeatedConsents reports whether the task of view differs from the round's only in the signatures of consents
+// and acceptances. It is false before protocol 6.
+func (state *State) hasOnlyRepeatedConsents(view StudyView) bool {
+	previous, isKnown := state.Snapshot.GetStudy(view.Membership.GetID())
+	ledger := state.Domain.Ledger
+	return isKnown && !state.Snapshot.IsBeforeProtocol6() &&
+		previous.computeUnsignedDigest(ledger) == view.computeUnsignedDigest(ledger)
 }
 
 func (state *State) recordAwaitedStudies(author identity.ValidatorIndex, studies []membership.StudyID) {

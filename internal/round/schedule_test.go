@@ -134,7 +134,13 @@ func TestAbsentStudyBacksOffUpToAnHour(t *testing.T) {
 	}
 	requireEqual(t, "the backoffs", fmt.Sprint(backoffs), "[30s 2m0s 8m0s 32m0s 1h0m0s 1h0m0s]")
 	requireEqual(t, "the rounds in 50 minutes", countRounds(ledger.runRounds(50*time.Minute, 1), 1), 0)
-	ledger.joinStudy(1, 1)
+	narrowed := ledger.newConsent(1, 1)
+	for _, workstation := range ledger.Membership.Workstations {
+		if workstation.Hospital == ledger.Membership.Hospitals[1].Name {
+			narrowed.Workstations = append(narrowed.Workstations, workstation.Name)
+		}
+	}
+	ledger.requireOutcome(1, ledger.signConsent(1, narrowed), "")
 	ledger.endForChange()
 	ledger.publishRound(1)
 	requireEqual(t, "the backoff after a published round", ledger.getStudy(1).Schedule.Backoff, 0)

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
@@ -52,6 +53,22 @@ func (view StudyView) computeContentDigest(ledger wire.Digest) wire.Digest {
 	opening.FormerPolicies = nil
 	if opening.Settings.TrainingTime == 0 {
 		opening.Configuration = view.Membership.Configuration // Nobody trains before the round opens.
+	}
+	return wire.HashBytes(wire.Encode(opening))
+}
+
+// computeUnsignedDigest covers the task without what a hospital changes by signing the same statement again.
+func (view StudyView) computeUnsignedDigest(ledger wire.Digest) wire.Digest {
+	opening := view.newTaskOpening(ledger)
+	opening.Consents = maps.Clone(opening.Consents)
+	for hospital, consent := range opening.Consents {
+		consent.Sequence = 0
+		consent.Signature = identity.Signature{}
+		opening.Consents[hospital] = consent
+	}
+	opening.Acceptances = maps.Clone(opening.Acceptances)
+	for hospital, acceptance := range opening.Acceptances {
+		opening.Acceptances[hospital] = membership.Acceptance{Policy: acceptance.Policy, Key: acceptance.Key}
 	}
 	return wire.HashBytes(wire.Encode(opening))
 }

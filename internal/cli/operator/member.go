@@ -59,6 +59,7 @@ func (client *memberClient) askValidators(
 		calls.Go(func() { answers <- client.askValidator(ctx, validators[index], request, delay) })
 	}
 	counts := map[wire.Digest]int{}
+	refusalCounts := map[string]int{}
 	oversizedCount := 0
 	lastErr := errors.New("the ledger has changed between their answers")
 	// f validators may never answer, so the wait ends after all others.
@@ -73,6 +74,14 @@ func (client *memberClient) askValidators(
 				oversizedCount++
 				if oversizedCount == threshold {
 					client.limitDoublingCount.Add(1)
+				}
+			}
+			// A validator that lags may not know a new study yet, so only the refusal of a quorum is final.
+			if refusal, isRefusal := errors.AsType[*protocol.Refusal](answer.err); isRefusal &&
+				refusal.Code == protocol.RefusalInvalid {
+				refusalCounts[refusal.Reason]++
+				if refusalCounts[refusal.Reason] > len(validators)-threshold {
+					return nil, refusal
 				}
 			}
 			if answer.err != nil {

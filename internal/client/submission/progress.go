@@ -71,19 +71,16 @@ func (trust *Trust) recordOpening(round uint64, proof auditlog.Proof) {
 	}
 }
 
-// restoreOpening accepts the empty proof, and one that the epoch of its checkpoint has certified.
-func (trust *Trust) restoreOpening(proof auditlog.Proof) error {
+// verifyStoredOpening accepts the empty proof, and one that the epoch of its checkpoint has certified.
+func (trust *Trust) verifyStoredOpening(proof auditlog.Proof) (provenOpening, error) {
 	if proof == (auditlog.Proof{}) {
-		return nil
+		return provenOpening{}, nil
 	}
 	head, _ := auditlog.ParseHead(proof.GetCheckpoint()) // VerifyEntry reports a malformed checkpoint.
 	verifier := trust.GetVerifier().Rewind(head.Epoch)
 	entry, err := auditlog.VerifyEntry[auditlog.RoundOpen](verifier, proof, auditlog.TypeRoundOpen)
 	if err != nil {
-		return fmt.Errorf("its opening: %w", err)
+		return provenOpening{}, fmt.Errorf("its opening: %w", err)
 	}
-	trust.mutex.Lock()
-	defer trust.mutex.Unlock()
-	trust.opening = provenOpening{entry.Round, proof}
-	return nil
+	return provenOpening{entry.Round, proof}, nil
 }

@@ -4,25 +4,7 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/membership"
 )
-
-// listStandbys returns the light gateways of hospitals, each with the address for its own workstations.
-func listStandbys(hospitals []membership.Hospital) (standbys []auditlog.EpochValidator) {
-	for _, hospital := range hospitals {
-		if hospital.IsMember {
-			standbys = append(standbys, auditlog.EpochValidator{
-				Hospital: hospital.Name, Address: hospital.Address, Key: hospital.Key,
-			})
-		}
-		if standby := hospital.Standby; standby.IsEnrolled() {
-			standbys = append(standbys, auditlog.EpochValidator{
-				Hospital: hospital.Name, Address: standby.GetLocalAddress(), Key: standby.Key,
-			})
-		}
-	}
-	return standbys
-}
 
 // removeDepartedStandbys returns standbys without those of the hospitals that are in previous and not in current.
 // A removed hospital gets no further opening, so its standby would otherwise count as a member's gateway.

@@ -8,7 +8,6 @@ package submission
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"tavora.example/fedledger/internal/auditlog"
@@ -26,6 +25,8 @@ type Trust struct {
 	// validators are those of the verifier's epoch, with the addresses of the latest opening.
 	validators []auditlog.EpochValidator
 	standbys   []auditlog.EpochValidator
+	// adoptedRound is the round whose gateways AdoptGateways has last taken. No earlier opening replaces those.
+	adoptedRound uint64
 	// pins is oldest first.
 	pins          []pin
 	certifiedName CertifiedName
@@ -57,7 +58,7 @@ func NewTrustFromVerifier(verifier *auditlog.Verifier, founders []membership.Hos
 	if validators == nil {
 		validators = auditlog.ListEpochValidators(founders)
 	}
-	return &Trust{verifier: verifier, validators: validators, standbys: listStandbys(founders), revision: 1}
+	return &Trust{verifier: verifier, validators: validators, standbys: protocol.ListStandbys(founders), revision: 1}
 }
 
 // GetEpoch returns the value of protocol.Request.KnownEpoch.
@@ -195,13 +196,8 @@ func (trust *Trust) VerifyOpening(response *protocol.Response, minRound uint64) 
 	}
 	trust.latestRound = entry.Round
 	trust.recordOpening(entry.Round, *response.Proof)
-	if validators := auditlog.ListEpochValidators(opening.Hospitals); !slices.Equal(validators, trust.validators) {
-		trust.setValidators(validators)
-		trust.revision++
-	}
-	if standbys := listStandbys(opening.Hospitals); !slices.Equal(standbys, trust.standbys) {
-		trust.standbys = standbys
-		trust.revision++
+	if entry.Round >= trust.adoptedRound {
+		trust.setGateways(auditlog.ListEpochValidators(opening.Hospitals), protocol.ListStandbys(opening.Hospitals))
 	}
 	previousRound := GetPreviousRound(entry.RoundStudy, entry.Round)
 	return &Opening{Opening: *opening, Digest: digest, PreviousRound: previousRound, OpenStudy: entry.Study}, nil

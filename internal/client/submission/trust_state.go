@@ -115,8 +115,9 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 			err = trust.verifyPin(pinned)
 		}
 	}
+	var opening provenOpening
 	if err == nil {
-		err = trust.restoreOpening(state.Opening)
+		opening, err = trust.verifyStoredOpening(state.Opening)
 	}
 	if err != nil {
 		return err
@@ -125,13 +126,18 @@ func (trust *Trust) applyState(state trustState, firstEpoch uint64) error {
 	defer trust.mutex.Unlock()
 	trust.pins = pins
 	trust.certifiedName = state.CertifiedName
-	trust.standbys = state.Standbys
+	// The state of another study, which AdoptValidators has restored before, may have later gateways.
+	isLatest := opening.round >= trust.opening.round
+	if isLatest {
+		trust.opening = opening
+		trust.standbys = state.Standbys
+	}
 	trust.acceptance = state.Acceptance
 	trust.isAcceptanceConfirmed = state.IsAcceptanceConfirmed
 	trust.hospitalKey = cmp.Or(state.HospitalKey, state.Acceptance.Key, trust.hospitalKey)
 	trust.joined = joinedConsent{state.JoinedTerms, state.WideningCount}
 	history := slices.Concat(trust.formerAddresses, trust.validators, state.FormerAddresses, state.Validators)
-	if state.ValidatorEpoch == trust.verifier.GetEpoch() {
+	if isLatest && state.ValidatorEpoch == trust.verifier.GetEpoch() {
 		trust.validators = state.Validators
 	}
 	trust.formerAddresses = ListFormerAddresses(history, trust.validators)

@@ -50,6 +50,8 @@ type Status struct {
 	HasWaitingWorkstations bool
 	// AwaitedStudies has those for whose round a workstation of the sender's hospital waits.
 	AwaitedStudies membership.StudyFilter
+	// RemoteDemand is nil unless workstations of other hospitals wait at the sender.
+	RemoteDemand *RemoteDemand
 	// ReceiveBytesPerSecond is the rate of the sender's downlink.
 	ReceiveBytesPerSecond uint64
 	// Remaining is the time until the sender's deadline for Phase, 0 if its timer is not running, and negative once

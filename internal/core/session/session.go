@@ -10,10 +10,13 @@ import (
 
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/gateway"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // sleepInterval separates the attempts of a request that only the next round can answer, which find that the process is
@@ -25,8 +28,9 @@ type Manager struct {
 	// FailureReports holds the latest report of each of the hospital's workstations by ID, so its enrollments bound the
 	// memory.
 	FailureReports map[uint32]protocol.FailureReport
-	// AwaitedStudies is peers.Status.AwaitedStudies.
+	// AwaitedStudies and RemoteDemand are those of peers.Status.
 	AwaitedStudies membership.StudyFilter
+	RemoteDemand   *peers.RemoteDemand
 
 	host      host.Host
 	getAccess func() *core.Access
@@ -39,6 +43,9 @@ type Manager struct {
 	// workstationRefusedAt is the time of the last RecordWaitingWorkstation.
 	workstationRefusedAt time.Time
 	downloadHold         downloadHold
+	// gatewayDigest is the result of protocol.ComputeGatewayDigest in gatewayRound.
+	gatewayDigest wire.Digest
+	gatewayRound  *round.Context
 }
 
 // NewManager takes functions that return the access of the round in progress, and the Source of a new request.
@@ -61,6 +68,7 @@ func (manager *Manager) AnswerRequests() {
 		manager.wokenAt = now
 		manager.wokenAccess = access
 		manager.AwaitedStudies = 0
+		manager.RemoteDemand = nil
 	}
 	for _, session := range slices.Clone(manager.waiting) {
 		if request := session.pending; request != nil && (isWaking || !request.isSleeping) {

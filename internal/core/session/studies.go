@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -58,10 +59,46 @@ func (request *Request) answerOpening() {
 		request.Source.AnswerOpening(openStudy != request.Study)
 		return
 	}
-	request.isSleeping = true
-	if request.IsFromOwnWorkstation() {
-		request.session.manager.AwaitedStudies.Add(request.Study)
+	if request.reportNewGateways() {
+		return
 	}
+	request.isSleeping = true
+	request.recordAwaitedStudy()
+}
+
+func (request *Request) recordAwaitedStudy() {
+	manager := request.session.manager
+	context := request.getAccess().Context
+	switch enrollment := request.FindEnrollment(); {
+	case request.IsFromOwnWorkstation():
+		manager.AwaitedStudies.Add(request.Study)
+	case enrollment != nil:
+		hospitals := context.Membership.Hospitals
+		if hospital := membership.FindHospital(hospitals, enrollment.Hospital); hospital >= 0 {
+			manager.RemoteDemand = manager.RemoteDemand.With(request.Study, hospital)
+		}
+	}
+}
+
+// reportNewGateways answers a client whose gateways are outdated. One whose study has no round would otherwise learn of
+// a new standby or address only from that gateway itself.
+func (request *Request) reportNewGateways() (isAnswered bool) {
+	known, manager := request.KnownGateways, request.session.manager
+	context := request.getAccess().Context
+	if known == nil || known.Round >= context.Domain.Round {
+		return false
+	}
+	if manager.gatewayRound != context {
+		hospitals := context.Membership.Hospitals
+		manager.gatewayRound = context
+		manager.gatewayDigest = protocol.ComputeGatewayDigest(
+			auditlog.ListEpochValidators(hospitals), protocol.ListStandbys(hospitals))
+	}
+	isAnswered = known.Digest != manager.gatewayDigest
+	if isAnswered {
+		request.Respond(&protocol.Response{HasNewGateways: true})
+	}
+	return isAnswered
 }
 
 func (request *Request) answerTask() {
@@ -89,7 +126,13 @@ func (request *Request) FindTrainingTime(clock *core.TaskClock) (remaining time.
 	return clock.FindStatedTime(request.Study)
 }
 
-func (request *Request) answerStudyList() { request.Source.AnswerStudyList() }
+func (request *Request) answerStudyList() {
+	if name := request.StudyName; name != "" && membership.ValidateStudyName(name) != nil {
+		request.Refuse(protocol.RefusalInvalid, "%.64q is not a valid name of a study", name)
+	} else if !request.reportNewGateways() {
+		request.Source.AnswerStudyList()
+	}
+}
 
 func (request *Request) answerModelList() {
 	if request.findStudy() != nil {
