@@ -10,7 +10,9 @@ the others waited for it even if its shares could not have sufficed.
 **Fix.** A validator reports the loss once a secret has fewer than k nonzero shares, counting one for each holder that has not released.
 Only a holder's first release counts, so that outcome is certain, and liars cannot cause it (`TestLossesInSuccessiveRoundsDoNotBlockTheRoster`).
 
-**Open.** If the silent holder could complete k, the roster still waits for it (`TestStoppedHolderOfANeededShareDoesNotBlockTheRoster`, expected to fail).
+A sampled round now [waits 45 s](bug-sampled-round-waits-for-a-stopped-holder.md).
+
+**Open.** After any other trigger, the roster still waits for a silent holder that could complete k (`TestStoppedHolderOfANeededShareDoesNotBlockTheRosterAfterGarbage`, expected to fail).
 The others see the same messages as when f liars claim a loss while an honest holder restarts, so any shorter wait lets a source of garbage escape
 within the fault limit. The fault costs time and no credit.
 

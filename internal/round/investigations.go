@@ -31,7 +31,8 @@ func (state *State) startInvestigation(trigger string) {
 	roster := state.Roster
 	subject := &investigation.Subject{
 		Roster: roster.Roster, Model: state.StudyState.Model, Layout: state.Layout,
-		Layer: auditlog.SelectLayer(state.Result.Seed),
+		Layer:     auditlog.SelectLayer(state.Result.Seed),
+		IsSampled: trigger == auditlog.TriggerSampled && !state.Snapshot.IsBeforeProtocol6(),
 	}
 	for index := range state.Committee.Keys {
 		subject.Holders = append(subject.Holders, state.Membership.Hospitals[index].Name)

@@ -19,9 +19,14 @@ import (
 	"tavora.example/fedledger/internal/wire"
 )
 
-// shareTimeout is how long the shares of a connected quorum may fail to open the layer before the others count as lost.
-// Within the fault limit, the shares of the honest validators always open it.
-const shareTimeout = 10 * time.Minute
+const (
+	// shareTimeout is how long the shares of a connected quorum may fail to open the layer before the others count as
+	// lost. Within the fault limit, the shares of the honest validators always open it.
+	shareTimeout = 10 * time.Minute
+	// absenceTimeout replaces it for a sampled round if only stopped validators have not released their shares. That
+	// round has shown no fault, and the next one is investigated in its place.
+	absenceTimeout = 45 * time.Second
+)
 
 // Config holds the dependencies of an Investigator.
 type Config struct {
@@ -48,8 +53,8 @@ type Investigator struct {
 	secrets        []escrow.Scalar
 	// areSharesLost is set once the missing releases cannot open the layer either.
 	areSharesLost bool
-	// lossSuspectedAt is the start of shareTimeout, or zero.
-	lossSuspectedAt time.Time
+	// lossSuspectedAt is the start of shareTimeout, and absentSince that of absenceTimeout, or zero.
+	lossSuspectedAt, absentSince time.Time
 	// voteCount counts the submitted findings, and lastVote is the digest of the latest.
 	voteCount int
 	lastVote  wire.Digest
@@ -143,11 +148,27 @@ func (investigator *Investigator) updateLoss() {
 	if !isSuspected || investigator.lossSuspectedAt.IsZero() {
 		investigator.lossSuspectedAt = now
 	}
-	isFinal := investigator.attemptedCount == len(committee.Keys) || investigator.areSharesLost
+	if !isSuspected || investigator.absentSince.IsZero() || investigator.isMissingHolderConnected() {
+		investigator.absentSince = now
+	}
+	isFinal := investigator.attemptedCount == len(committee.Keys) || investigator.areSharesLost ||
+		investigator.State.Investigation.IsSampled &&
+			now.Sub(investigator.absentSince) >= investigator.Peers.ScaleTimeout(absenceTimeout)
 	if !investigator.hasReportedLoss && (isFinal || now.Sub(investigator.lossSuspectedAt) >= shareTimeout) {
 		investigator.hasReportedLoss = true
 		investigator.Ledger.Submit(protocol.PayloadFindings, wire.Encode(protocol.Findings{AreSharesLost: true}))
 	}
+}
+
+// isMissingHolderConnected reports whether a validator whose shares are not ordered is heard.
+func (investigator *Investigator) isMissingHolderConnected() bool {
+	for index, key := range investigator.State.Committee.Keys {
+		if !investigator.State.Investigation.HasReleased(identity.ValidatorIndex(index)) &&
+			investigator.Peers.IsConnected(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // startVote recomputes the next undecided parts from this validator's index on. The first vote has f+1 parts, so that

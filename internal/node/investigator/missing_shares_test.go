@@ -104,24 +104,24 @@ func TestLossesInSuccessiveRoundsDoNotBlockTheRoster(t *testing.T) {
 	requireOutcome(t, cluster, 1, auditlog.OutcomeFailed)
 }
 
-// The shares of the stopped validator would complete the k = 3 that open the layer.
+// The shares of the stopped validator would complete the k = 3 that open the layer. The round was only sampled.
 func TestStoppedHolderOfANeededShareDoesNotBlockTheRoster(t *testing.T) {
 	t.Parallel()
 	cluster, hasEnded := runSuccessiveLosses(t)
-	knownissue.ExpectFailure(t, "a roster waits up to 10 minutes for a needed share", func() error {
-		if !hasEnded {
-			return errors.New("the investigation is open after a minute")
-		}
-		return nil
-	})
+	if !hasEnded {
+		t.Fatal("the investigation is open after a minute")
+	}
+	requireOutcome(t, cluster, 1, auditlog.OutcomeFailed)
 	cluster.Validators[3].Start()
-	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted)
+	cluster.Intercept = nil
+	cluster.RunFor(5 * time.Second)
+	cluster.RunRound(cluster.Workstations...)
+	requireOutcome(t, cluster, 2, auditlog.OutcomeCompleted)
 }
 
-// The running validators see the same releases as in the previous test, but here validators 0 and 1 lie to protect the
-// garbage of hospital 0, and validator 3 only restarts.
-func TestSourceIsNamedAlthoughTheHolderOfANeededShareRestarts(t *testing.T) {
-	t.Parallel()
+// stopHolderAfterGarbage stops validator 3, whose shares are needed to convict hospital 0. Validators 0 and 1 release
+// empty shares, which may be a loss or a lie.
+func stopHolderAfterGarbage(t *testing.T) *nodetest.Cluster {
 	cluster := nodetest.NewCluster(t, 7, 1, nodetest.InvestigateEveryRound)
 	checkInWithout(cluster, 5, 6)
 	cluster.Mask(cluster.Workstations[1:]...)
@@ -131,9 +131,28 @@ func TestSourceIsNamedAlthoughTheHolderOfANeededShareRestarts(t *testing.T) {
 	deleteShares(cluster.Validators[1])
 	cluster.WaitUntil("round 2", func() bool { return cluster.Validators[3].Node.GetStatus().Round == 2 })
 	cluster.Validators[3].Stop()
+	return cluster
+}
+
+func TestSourceIsNamedAlthoughTheHolderOfANeededShareRestarts(t *testing.T) {
+	t.Parallel()
+	cluster := stopHolderAfterGarbage(t)
 	cluster.RunFor(2 * time.Minute)
 	cluster.Validators[3].Start()
 	requireOutcome(t, cluster, 1, auditlog.OutcomeCompleted, "hospital-0")
+}
+
+// The running validators see the same messages as in the previous test, but validator 3 never returns.
+func TestStoppedHolderOfANeededShareDoesNotBlockTheRosterAfterGarbage(t *testing.T) {
+	t.Parallel()
+	cluster := stopHolderAfterGarbage(t)
+	cluster.RunFor(time.Minute)
+	knownissue.ExpectFailure(t, "a roster waits up to 10 minutes for a needed share", func() error {
+		if len(nodetest.ListEntries[any](cluster.Validators[0], auditlog.TypeInvestigationEnd)) == 0 {
+			return errors.New("the investigation is open after a minute")
+		}
+		return nil
+	})
 }
 
 // With 40% of the workstations on, five hospitals have 6 survivors outside their f largest, and the minimum is 7.

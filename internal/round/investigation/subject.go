@@ -28,6 +28,8 @@ type Subject struct {
 	Holders []string
 	// Members lists the credited workstations, in order of hospital.
 	Members []Member
+	// IsSampled is set, from protocol 6 on, if nothing but auditlog.TriggerSampled has selected the round.
+	IsSampled bool `cbor:",omitempty"`
 }
 
 // Member is one credited workstation.
