@@ -109,9 +109,10 @@ ones, but a hedge delay of 750 ms instead of 150 gave 815 a second in one run, a
 
 The delay of 40 s was not reproduced, so these causes of it are inferred. The runner's partitions hold bytes in proxies, and drop no packets.
 
+A container's quota and steal time have [their own entry](bug-run-clock-ignores-steal-time.md).
+
 ## Not tried
 
 - The simulator has no run clock. With one patched in for one validator, 200 schedules lost no credit, and two exceeded the time bound of the close by 0.4 s.
-- Throttling by a container's CPU quota, and a hypervisor's steal time, which the run-queue times omit.
 - `full-size` on an idle machine. At its peaks, the wait for a shared block could add up to half a second to a phase.
 - A workstation leaves a starved own gateway after its bound and the pauses on the wall clock. It keeps that request, but also asks the others.

@@ -23,8 +23,24 @@ const (
 	saturatedWaitFactor = 8
 )
 
-// SchedulerTimes holds the time that all threads of the process have run, and have waited for a CPU.
-type SchedulerTimes struct{ Running, Waiting time.Duration }
+// SchedulerTimes holds the time that all threads of the process have run, and have waited for a CPU. The kernel counts
+// a thread that its control group's quota has stopped as waiting.
+type SchedulerTimes struct {
+	Running, Waiting time.Duration
+	// StolenSeconds is the time that a hypervisor has withheld from all CPUs, and BusySeconds the time that they ran.
+	StolenSeconds, BusySeconds float64
+}
+
+// subtract returns the times since previous. A thread whose CPU is stolen is in no run queue, so Waiting gains the part
+// of the stolen time that matches the CPU time of the process.
+func (times SchedulerTimes) subtract(previous SchedulerTimes) SchedulerTimes {
+	added := SchedulerTimes{Running: times.Running - previous.Running, Waiting: times.Waiting - previous.Waiting}
+	if busySeconds := times.BusySeconds - previous.BusySeconds; busySeconds > 0 {
+		stolenSeconds := max(0, times.StolenSeconds-previous.StolenSeconds)
+		added.Waiting += time.Duration(float64(added.Running) * stolenSeconds / busySeconds)
+	}
+	return added
+}
 
 // ReadSchedulerTimes returns zeros on a system without /proc.
 func ReadSchedulerTimes() (times SchedulerTimes) {
@@ -34,7 +50,18 @@ func ReadSchedulerTimes() (times SchedulerTimes) {
 		times.Running += time.Duration(statistics.RunningNanoseconds)
 		times.Waiting += time.Duration(statistics.WaitingNanoseconds)
 	}
+	times.StolenSeconds, times.BusySeconds = readMachineTimes(procfs.DefaultMountPoint)
 	return times
+}
+
+func readMachineTimes(procDirectory string) (stolenSeconds, busySeconds float64) {
+	proc, err := procfs.NewFS(procDirectory)
+	if err != nil {
+		return 0, 0
+	}
+	statistics, _ := proc.Stat() // It returns zeros with an error.
+	total := statistics.CPUTotal
+	return total.Steal, total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
 }
 
 // computeSlowdown returns the argument of host.RunClock.SetSlowdown for the times that were added during elapsed
@@ -79,7 +106,7 @@ func (monitor *starvationMonitor) sampleTimes(loop *eventLoop, readTimes func() 
 			return
 		}
 		current, now := readTimes(), time.Now()
-		added := SchedulerTimes{current.Running - previous.Running, current.Waiting - previous.Waiting}
+		added := current.subtract(previous)
 		slowdown := computeSlowdown(added, now.Sub(previousAt), runtime.GOMAXPROCS(0))
 		if slowdown >= severeSlowdown {
 			monitor.severeAt.Store(&now)
