@@ -70,7 +70,7 @@ What remains is the link: the result needs the votes of three validators on 300 
 In a later run a validator died with spare shards unsent, so the slow ones had to repair that head: 10.4 s to the result and 13.5 s to the last validator.
 That run also showed a race that cost one validator 3 s: the network handled a decline alone, so one that arrived while the shard was being read from the disk canceled nothing.
 The transport now also delivers a decline of shards, in the queue of the requests, so that it cannot cancel a later one. A further request for the same batch resumes the canceled answer, since a peer gets only two reads at a time.
-The run was not repeated. Snapshots and pages of the log that a worker is building are still sent after a decline.
+The run was not repeated. Snapshots and pages of the log [followed later](bug-uncharged-scans-and-declined-builds.md).
 
 A [trial](trial-of-relays-and-column-blocks.md) found that a validator on 5 Mbit/s served no result while rounds followed at once. A source has one request outstanding, so between two stripes the next round's shard took its connection for 14 s.
 With 7 validators, 1 million parameters and five rounds, as real processes at a load average of 400 to 700:

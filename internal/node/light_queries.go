@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/session"
@@ -12,6 +14,10 @@ import (
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// The transport charges a gateway scannedByteCost for each scanned byte of an answer. A byte of the log counts
+// logByteWeight times, which gives the price that a client pays for it.
+const scannedByteCost, logByteWeight = time.Nanosecond, 4
 
 // queryServer answers the queries of light gateways through the sessions that also serve clients.
 type queryServer struct {
@@ -52,6 +58,8 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 			build()
 		}
 	}
+	var workBytes atomic.Int64
+	opened.SetWorkCharger(func(cost time.Duration) { workBytes.Add(int64(cost / scannedByteCost)) })
 	request := query.Request
 	opened.HandleRequest(&request, func(response *protocol.Response) {
 		delete(server.sessions, from)
@@ -61,7 +69,9 @@ func (server *queryServer) handleQuery(from identity.PublicKey, message wire.Mes
 		if len(request.KnownSizes) > 0 {
 			body = nil // The gateway has the opening, and lacks only a client's prefix.
 		}
-		node.Host.Send(from, wire.NewMessage(wire.KindQueryAnswer, answer).WithBody(body))
+		scannedBytes := logByteWeight*response.ScannedBytes + int(workBytes.Load())
+		reply := wire.NewMessage(wire.KindQueryAnswer, answer).WithBody(body)
+		node.Host.Send(from, reply.WithScannedBytes(scannedBytes))
 		if isBulk {
 			server.finishBulkBuild()
 		}

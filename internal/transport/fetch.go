@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -19,6 +20,8 @@ const (
 	maxExpectedAnswerCount = 2
 	// minLargeAnswerBytes is the size from which answers count toward a limit for all peers together.
 	minLargeAnswerBytes = 4 << 20
+	// answerMarginBytes is how far a body may exceed the size that its request expects, which can be an estimate.
+	answerMarginBytes = 16 << 20
 )
 
 var errUnexpectedLargeAnswer = errors.New("a large answer matches no outstanding request")
@@ -69,22 +72,69 @@ func (link *link) serveFetchRequests(ctx context.Context) {
 		if answerKind == wire.KindArtifact && request.number != link.requestCounts[answerKind].Load() {
 			continue
 		}
+		link.builds.recordRequest(answerKind)
 		if link.mesh.deliverAndWait(link.peer, request.Message, link.sendingWork) != nil {
 			return
 		}
 	}
 }
 
+// declinedBuilds drops the snapshot or page of the log that a worker completes after the peer has declined it.
+type declinedBuilds struct {
+	mutex sync.Mutex
+	// isDeclined holds from a decline to the next request. wasDropped is set if the last answer was dropped.
+	isDeclined, wasDropped [256]bool
+}
+
+func (builds *declinedBuilds) recordRequest(answerKind wire.Kind) {
+	builds.mutex.Lock()
+	defer builds.mutex.Unlock()
+	builds.isDeclined[answerKind] = false
+}
+
+func (builds *declinedBuilds) recordDecline(answerKind wire.Kind) {
+	builds.mutex.Lock()
+	defer builds.mutex.Unlock()
+	builds.isDeclined[answerKind] = answerKind == wire.KindSnapshot || answerKind == wire.KindEntries
+}
+
+// dropAnswer never drops two in a row, or a peer would get none while all its sources are slower than its timeout.
+func (builds *declinedBuilds) dropAnswer(kind wire.Kind) (isDropped bool) {
+	builds.mutex.Lock()
+	defer builds.mutex.Unlock()
+	builds.wasDropped[kind] = builds.isDeclined[kind] && !builds.wasDropped[kind]
+	return builds.wasDropped[kind]
+}
+
 // expectedAnswers counts, by the kind of their answer, the requests that one peer has not answered.
 type expectedAnswers struct {
 	mutex  sync.Mutex
 	counts [256]uint8
+	// maxBodyBytes holds the largest limit among those requests.
+	maxBodyBytes map[wire.Kind]int
 }
 
-func (expected *expectedAnswers) addAnswer(kind wire.Kind) {
+// addAnswer expects a body of about sizeBytes, or with 0 of any size that its type allows.
+func (expected *expectedAnswers) addAnswer(kind wire.Kind, sizeBytes int) {
 	expected.mutex.Lock()
 	defer expected.mutex.Unlock()
+	maxBytes := math.MaxInt
+	if sizeBytes > 0 {
+		maxBytes = sizeBytes + answerMarginBytes
+	}
+	if expected.maxBodyBytes == nil {
+		expected.maxBodyBytes = map[wire.Kind]int{}
+	} else if expected.counts[kind] > 0 {
+		maxBytes = max(maxBytes, expected.maxBodyBytes[kind])
+	}
+	expected.maxBodyBytes[kind] = maxBytes
 	expected.counts[kind] = min(expected.counts[kind]+1, maxExpectedAnswerCount)
+}
+
+func (expected *expectedAnswers) getMaxBodyBytes(kind wire.Kind) int {
+	expected.mutex.Lock()
+	defer expected.mutex.Unlock()
+	return expected.maxBodyBytes[kind]
 }
 
 func (expected *expectedAnswers) hasAnswer(kind wire.Kind) bool {
@@ -93,10 +143,10 @@ func (expected *expectedAnswers) hasAnswer(kind wire.Kind) bool {
 	return expected.counts[kind] > 0
 }
 
-func (expected *expectedAnswers) takeAnswer(kind wire.Kind) (isExpected bool) {
+func (expected *expectedAnswers) takeAnswer(kind wire.Kind, bodyBytes int) (isExpected bool) {
 	expected.mutex.Lock()
 	defer expected.mutex.Unlock()
-	if expected.counts[kind] == 0 {
+	if expected.counts[kind] == 0 || bodyBytes > expected.maxBodyBytes[kind] {
 		return false
 	}
 	expected.counts[kind]--

@@ -51,6 +51,7 @@ type link struct {
 	fetchRequests chan fetchRequest
 	// requestCounts counts the peer's requests and declines, by the kind of their answer.
 	requestCounts [256]atomic.Uint32
+	builds        declinedBuilds
 }
 
 // run replaces a silent connection only once another is established. So an outage is left at the speed of a fresh

@@ -202,11 +202,14 @@ func (mesh *Mesh) Send(to identity.PublicKey, message wire.Message) {
 	answerKind := mesh.config.MessageTypes[message.Kind].AnswerKind
 	peer.downlink.recordSent(message, answerKind, cmp.Or(message.GetMaxAnswerBytes(), int(mesh.maxShardBytes.Load())))
 	if answerKind != 0 {
-		peer.expected.addAnswer(answerKind)
+		peer.expected.addAnswer(answerKind, message.GetMaxAnswerBytes())
 		peer.links[answerKind.GetLane()].answerExpected.notify()
 	}
 	cost := ratelimit.ComputeFrameCost(len(message.Header), len(message.Body)+message.GetScannedBytes())
 	peer.links[lane].sendingWork.Charge(cost)
+	if peer.links[lane].builds.dropAnswer(message.Kind) {
+		return
+	}
 	peer.links[lane].queue.push(message, max(limitsByLane[lane].maxQueuedBytes, 2*limits.MaxBodyBytes))
 	if _, isMember := peer.getMemberQuota(); isMember {
 		mesh.memberQueues.addBytes(mesh.countUnsharedBytes(message, time.Now()))

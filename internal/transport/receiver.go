@@ -201,6 +201,7 @@ func (receiver *receiver) routeMessage(ctx context.Context, message wire.Message
 			return nil
 		}
 		link := peer.links[kind.GetLane()]
+		link.builds.recordDecline(*kind)
 		link.queue.cancelKind(*kind)
 		link.requestCounts[*kind].Add(1)
 		// A shard may still be being read from the disk. Among the requests, the decline cannot cancel a later one.
@@ -260,7 +261,7 @@ func (receiver *receiver) admitMessage(announced announcement) bool {
 	case messageType.Body == wire.BodyShard && int64(announced.bodyLength) > receiver.mesh.maxShardBytes.Load():
 		return false
 	}
-	return !messageType.IsSolicited || receiver.peer.expected.takeAnswer(announced.kind)
+	return !messageType.IsSolicited || receiver.peer.expected.takeAnswer(announced.kind, announced.bodyLength)
 }
 
 func (receiver *receiver) readContent(source io.Reader, announced announcement) (message wire.Message, err error) {
@@ -269,7 +270,7 @@ func (receiver *receiver) readContent(source io.Reader, announced announcement) 
 	if sizeBytes := announced.getSize(); isLargeAnswer(messageType, sizeBytes) {
 		maxFrameBytes := messageType.Limits.MaxBytes
 		if messageType.Body == wire.BodyArtifact {
-			maxFrameBytes += int(mesh.maxBodyBytes.Load())
+			maxFrameBytes += min(int(mesh.maxBodyBytes.Load()), receiver.peer.expected.getMaxBodyBytes(announced.kind))
 		}
 		mesh.largeAnswers.addRead(largeAnswer{connection, announced.kind, sizeBytes}, 2*maxFrameBytes)
 		defer mesh.largeAnswers.removeRead(connection)

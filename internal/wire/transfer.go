@@ -54,6 +54,7 @@ func (message Message) RecordEnded() {
 func (message Message) GetSize() int { return len(message.Header) + len(message.Body) }
 
 // WithMaxAnswerBytes returns a copy of a request that expects at most sizeBytes, instead of at most a shard.
+// The transport refuses an answer that is much larger.
 func (message Message) WithMaxAnswerBytes(sizeBytes int) Message {
 	message.maxAnswerBytes = sizeBytes
 	return message

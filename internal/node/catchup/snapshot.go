@@ -73,7 +73,8 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 		MaxSizeBytes: service.getRaisedLimit(),
 	}
 	service.addHeldDigests(&request)
-	message := wire.NewMessage(wire.KindSnapshotRequest, request)
+	message := wire.NewMessage(wire.KindSnapshotRequest, request).
+		WithMaxAnswerBytes(max(round.MaxUnloggedSnapshotBytes, request.MaxSizeBytes))
 	sizeBytes := max(state.EncodedSnapshot.GetSizeBytes(), service.certifiedSnapshotBytes)
 	// The snapshot of the genesis file says nothing about the size of the current one.
 	if state.Domain.Round == 1 || service.transfer.receivedBytes > 0 {
