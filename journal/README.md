@@ -231,6 +231,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Scans of the log were free for light gateways, and declined answers were still sent](bug-uncharged-scans-and-declined-builds.md) | |
+| [A roster waited 10 minutes for a stopped validator after a sampled round](bug-sampled-round-waits-for-a-stopped-holder.md) | |
+| [The run clock ignored a hypervisor's steal time](bug-run-clock-ignores-steal-time.md) | |
+| [A faulty peer could answer any query with 2 GB](bug-answers-of-a-models-size.md) | |
 | [A cosignature from the future became recent once its time had come](bug-postdated-cosignature.md) | |
 | [The manual was wrong about model auditors, the sign-on's scope and omitted tensors](bug-manual-on-auditors-scopes-and-omitted-tensors.md) | |
 | [A validator without the model received each aggregate twice](bug-stripes-discarded-without-the-model.md) | |
