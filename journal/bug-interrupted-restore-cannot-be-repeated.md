@@ -1,7 +1,15 @@
-# An interrupted restore cannot be repeated
+# An interrupted restore could not be repeated
 
-Open, and no fix has been tried. **Found by** a model's trial of the operator's tools. [The known issues](../docs/known-issues.md) say how it shows.
+**Found by** a model's trial of the operator's tools. After `validator restore` had failed on a write, the same command refused its partial data and advised `--include-data=false`, which exited with 0 and kept that data.
+After a quorum's loss, the longest backup's entries could thus be left out.
 
-**Cause.** It writes into the final data directory, and cannot tell its own remains from a validator's data.
+**Cause.** It wrote into the final data directory, and could not tell its own files from a validator's. A kill after the last file also left the share keys that it must delete.
 
-**Expected to fail:** `operator.TestRestoreCanBeRepeatedAfterAFailedWrite`.
+**Fix.** The file `RESTORING` is in the data directory from before the first write until the share keys are deleted. While it exists, the store opens for nobody else, and a restore without data is refused.
+A repetition keeps the files that equal the backup's, and writes the others. Any other file there is an error.
+
+**Options not taken.** A staging directory cannot be renamed onto a mount point, which a data directory often is. Deleting the remains would destroy old data that an operator had copied back meanwhile.
+
+**Cost.** Two more synced file operations, and one read of the existing files in a repetition.
+
+**Test.** `operator.TestRestoreCanBeRepeatedAfterAFailedWrite` failed before.

@@ -9,8 +9,8 @@ import (
 	"tavora.example/fedledger/internal/durable"
 )
 
-// restoredFileName is in a data directory from its restore until the next start, which records that in the store.
-const restoredFileName = "RESTORED"
+// RestoredFileName is in a data directory from its restore until the next start, which records that in the store.
+const RestoredFileName = "RESTORED"
 
 // MarkRestored records that dataDirectory may be older than what the validator in directory has signed.
 func MarkRestored(directory, dataDirectory string) error {
@@ -19,12 +19,12 @@ func MarkRestored(directory, dataDirectory string) error {
 		return err
 	}
 	const content = "This data is from a backup. The validator deletes this file when it starts.\n"
-	return durable.ReplaceFile(filepath.Join(dataDirectory, restoredFileName), []byte(content), 0o600)
+	return durable.ReplaceFile(filepath.Join(dataDirectory, RestoredFileName), []byte(content), 0o600)
 }
 
 // TakeRestoredMark calls record if MarkRestored is in effect, and then undoes that.
 func TakeRestoredMark(dataDirectory string, record func()) error {
-	path := filepath.Join(dataDirectory, restoredFileName)
+	path := filepath.Join(dataDirectory, RestoredFileName)
 	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -17,6 +17,9 @@ const temporarySuffix = ".tmp"
 
 // prepareDirectory checks the format version of directory, or creates it durably.
 func (disk *Disk) prepareDirectory(directory string) error {
+	if err := checkRestoreIsFinished(disk.files, directory); err != nil {
+		return err
+	}
 	if err := disk.createDirectory(disk.blobDirectory); err != nil {
 		return err
 	}

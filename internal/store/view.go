@@ -40,7 +40,15 @@ type View struct {
 
 // OpenView opens the store in directory. An absent directory is an empty store. It returns ErrCorrupt only if the
 // records cannot be read at all; VerifyBatches tells whether they are complete.
-func OpenView(directory string) (*View, error) { return openView(vfs.Default, directory) }
+func OpenView(directory string) (*View, error) {
+	if err := CheckRestoreIsFinished(directory); err != nil {
+		return nil, err
+	}
+	return openView(vfs.Default, directory)
+}
+
+// OpenRestoredView is OpenView for the restore that has written directory, and has yet to remove RestoringFileName.
+func OpenRestoredView(directory string) (*View, error) { return openView(vfs.Default, directory) }
 
 func openView(files vfs.FS, directory string) (view *View, err error) {
 	corruptCount := 0

@@ -34,6 +34,9 @@ func checkData(ctx context.Context, dataDirectory string, isLightGateway bool) [
 	switch {
 	case errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrRolledBack):
 		return append(findings, Finding{dataCheck, SeverityFailure, err.Error(), restartFix})
+	case errors.Is(err, store.ErrUnfinishedRestore):
+		return append(findings, Finding{dataCheck, SeverityFailure, err.Error(),
+			"Remove the cause of the restore's failure, such as a full disk, and run the same command again."})
 	case err != nil:
 		return append(findings, Finding{dataCheck, SeverityFailure, err.Error(),
 			"Run this command as the validator's user. If the data is damaged, stop the validator, " +

@@ -2,12 +2,12 @@ package operator
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
-	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/store"
 )
 
 // restoreWithFileSizeLimit limits the whole process, so its test must not be parallel.
@@ -32,11 +32,37 @@ func TestRestoreCanBeRepeatedAfterAFailedWrite(t *testing.T) {
 	if err := restoreWithFileSizeLimit(t, backupPath, restored, limitBytes); !errors.Is(err, syscall.EFBIG) {
 		t.Fatalf("error is %v with limitBytes=%d, expected EFBIG", err, limitBytes)
 	}
-	knownissue.ExpectFailure(t, "a repeated restore advises keeping the partial data of a failed one", func() error {
-		err := restoreBackup(backupPath, restored)
-		if err != nil && !strings.Contains(err.Error(), "keep it with --include-data=false") {
-			t.Fatalf("error is %v, expected none or the advice to keep the data", err)
+	dataDirectory := filepath.Join(restored, "data")
+	const expected = "holds an unfinished restore"
+	_, err := store.Open(dataDirectory)
+	requireError(t, err, expected)
+	_, err = ExportLog(t.Context(), restored, t.TempDir())
+	requireError(t, err, expected)
+	_, err = RestoreBackup(backupPath, restored, true)
+	requireError(t, err, expected)
+
+	// A file of other data is neither overwritten nor mixed with the backup's.
+	for _, name := range []string{"FORMAT", "other"} {
+		path := filepath.Join(dataDirectory, name)
+		saved, readErr := os.ReadFile(path)
+		requireNoError(t, os.WriteFile(path, []byte("5\n"), 0o600))
+		requireError(t, restoreBackup(backupPath, restored), path+" is not from this backup")
+		if readErr == nil {
+			requireNoError(t, os.WriteFile(path, saved, 0o600))
+		} else {
+			requireNoError(t, os.Remove(path))
 		}
-		return err
-	})
+	}
+
+	requireNoError(t, restoreBackup(backupPath, restored))
+	requireError(t, restoreBackup(backupPath, restored), "is not empty")
+	// A restore that is killed after its last file lacks only the removal of its mark.
+	requireNoError(t, beginDataRestore(restored, dataDirectory))
+	requireNoError(t, restoreBackup(backupPath, restored))
+	disk, err = store.Open(dataDirectory)
+	requireNoError(t, err)
+	if blob, _ := disk.ReadBlob("models/large"); len(blob) != limitBytes+1 {
+		t.Errorf("the restored blob has %d bytes, expected %d", len(blob), limitBytes+1)
+	}
+	requireNoError(t, disk.Close())
 }

@@ -122,7 +122,8 @@ func (archive *backupArchive) omitData() {
 
 // RestoreBackup puts the files of backupPath where the backup's configuration names them, relative to directory.
 // It overwrites nothing: an existing file must equal the backup's, and a backup with data needs an empty data
-// directory. After a loss of data, it deletes the share keys. With omitsData, it ignores the backup's data.
+// directory, or its own unfinished restore. After a loss of data, it deletes the share keys. With omitsData, it ignores
+// the backup's data.
 func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents, error) {
 	archive, err := openBackup(backupPath)
 	if err != nil {
@@ -140,36 +141,24 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
-	lostSegmentCount, err := archive.restoreSegments(directory, dataDirectory)
-	if err == nil {
-		err = archive.restoreKeptCopies(directory, dataDirectory)
-	}
+	hasData := archive.hasData()
+	lostSegmentCount, err := archive.extractFiles(directory, dataDirectory, paths)
 	if err != nil {
-		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
-	}
-	names := slices.Sorted(maps.Keys(paths))
-	hasData := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, dataPrefix) })
-	if hasData {
-		// The mark precedes the records, so that no interruption leaves them without it.
-		err = config.MarkRestored(directory, dataDirectory)
-		if err != nil {
-			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
-		}
-	}
-	// Pebble's marker of its MANIFEST sorts last among the data, so the store refuses an interrupted restore.
-	for _, name := range names {
-		if err := archive.extractFile(name, directory, paths[name]); err != nil {
-			return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
-		}
+		return BackupContents{}, fmt.Errorf("restore %s: %w; remove the cause, and repeat this command",
+			backupPath, err)
 	}
 	// The files stay if one is unusable, because the others may be the only copy of the ledger.
 	contents, err := archive.checkRestoredFiles(dataDirectory, hasData)
 	if err != nil {
-		return BackupContents{}, fmt.Errorf("%s is restored, but no validator can start with it: %w", backupPath, err)
+		return BackupContents{}, fmt.Errorf("%s is restored, but no validator can start with it: %w",
+			backupPath, errors.Join(err, finishDataRestore(dataDirectory)))
 	}
 	err = deleteShareKeysAfterLoss(directory, dataDirectory, hasData)
 	if err != nil {
 		return BackupContents{}, fmt.Errorf("%s is restored, but a share key remains: %w", backupPath, err)
+	}
+	if err := finishDataRestore(dataDirectory); err != nil {
+		return BackupContents{}, fmt.Errorf("restore %s: %w", backupPath, err)
 	}
 	if archive.modelError != nil {
 		return BackupContents{}, fmt.Errorf("%s is restored without the first model; set initial_model_path = '' "+
@@ -177,6 +166,36 @@ func RestoreBackup(backupPath, directory string, omitsData bool) (BackupContents
 	}
 	contents.LostSegmentCount = lostSegmentCount
 	return contents, nil
+}
+
+func isDataFile(file *zip.File) bool {
+	return strings.HasPrefix(file.Name, dataPrefix) && !strings.HasPrefix(file.Name, segmentPrefix)
+}
+
+func (archive *backupArchive) hasData() bool { return slices.ContainsFunc(archive.File, isDataFile) }
+
+// extractFiles writes paths and the shared files. A repetition continues it after a failure at any point.
+func (archive *backupArchive) extractFiles(
+	directory, dataDirectory string, paths map[string]string,
+) (lostSegmentCount int, err error) {
+	if archive.hasData() {
+		err = beginDataRestore(directory, dataDirectory)
+	}
+	if err == nil {
+		lostSegmentCount, err = archive.restoreSegments(directory, dataDirectory)
+	}
+	if err == nil {
+		err = archive.restoreKeptCopies(directory, dataDirectory)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		if err := archive.extractFile(name, directory, paths[name]); err != nil {
+			return 0, err
+		}
+	}
+	return lostSegmentCount, nil
 }
 
 // deleteShareKeysAfterLoss deletes the share keys unless the validator keeps its data or has never run. A quorum that
@@ -197,7 +216,7 @@ func (archive *backupArchive) checkRestoredFiles(dataDirectory string, hasData b
 	if err != nil || !hasData {
 		return BackupContents{}, err
 	}
-	view, err := store.OpenView(dataDirectory)
+	view, err := store.OpenRestoredView(dataDirectory)
 	if err != nil {
 		return BackupContents{}, err
 	}
@@ -274,9 +293,19 @@ func planRestore(archive *backupArchive, directory string) (map[string]string, s
 	if err != nil {
 		return nil, "", err
 	}
+	var isRestored map[string]bool
+	if err := store.CheckRestoreIsFinished(dataDirectory); err != nil {
+		if !archive.hasData() {
+			return nil, "", fmt.Errorf("this restore has no data, but %w", err)
+		}
+		isRestored, err = archive.listRestoredFiles(dataDirectory)
+		if err != nil {
+			return nil, "", err
+		}
+		hasExistingData = false
+	}
 	for _, file := range archive.File {
-		name, isData := strings.CutPrefix(file.Name, dataPrefix)
-		if !isData || strings.HasPrefix(file.Name, segmentPrefix) {
+		if !isDataFile(file) || isRestored[file.Name] {
 			continue
 		}
 		if hasExistingData {
@@ -287,7 +316,7 @@ func planRestore(archive *backupArchive, directory string) (map[string]string, s
 		if err := copyFromArchive(io.Discard, archive.Reader, file.Name); err != nil {
 			return nil, "", fmt.Errorf("%s: %w", file.Name, err)
 		}
-		paths[file.Name] = filepath.Join(dataDirectory, name)
+		paths[file.Name] = filepath.Join(dataDirectory, strings.TrimPrefix(file.Name, dataPrefix))
 	}
 	return paths, dataDirectory, nil
 }
