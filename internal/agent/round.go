@@ -5,18 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"tavora.example/fedledger/internal/model/safetensors"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/workstation"
 )
 
 // Metadata keys under which a trained file may report its number of training samples and the version of its data.
 const (
-	SampleCountKey = "fedledger.sample_count"
+	SampleCountKey = model.SampleCountKey
 	dataVersionKey = "fedledger.data_version"
 )
 
@@ -321,6 +320,10 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		return nil, work.newFailure(workstation.OutcomeRefused, fmt.Sprintf("the round would fix the cohort's weight "+
 			"at the %d samples of config.toml, but the trainer reports %d; the next round uses those",
 			work.checkedInCount, work.reportedSampleCount))
+	case isCountConfigured && work.wouldDilutePatientSteps():
+		return nil, work.newFailure(workstation.OutcomeRefused, fmt.Sprintf("the round would divide the sum of steps "+
+			"by the %d patients of config.toml, but the trainer reports %d; the next round uses those",
+			work.checkedInCount, work.reportedSampleCount))
 	}
 	work.recordCountDifference()
 	work.startStoringUpdate(trained)
@@ -433,16 +436,8 @@ func (work *participation) describeTrainerFailure(err error) error {
 
 // readMetadata returns what trained reports, or zero values.
 func readMetadata(trained []byte) (sampleCount uint32, dataVersion string, err error) {
-	file, err := safetensors.Parse(trained)
-	if err != nil {
-		return 0, "", err
-	}
-	text, isReported := file.Metadata[SampleCountKey]
-	count, err := strconv.ParseUint(text, 10, 32)
-	if isReported && (err != nil || count == 0) {
-		return 0, "", fmt.Errorf("metadata %q is %.32q, expected a positive integer", SampleCountKey, text)
-	}
-	return uint32(count), file.Metadata[dataVersionKey], nil
+	sampleCount, metadata, err := model.ReadSampleCount(trained)
+	return sampleCount, metadata[dataVersionKey], err
 }
 
 func (work *participation) newFailure(outcome workstation.Outcome, reason string) error {

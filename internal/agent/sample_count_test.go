@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/model/safetensors"
 	"tavora.example/fedledger/workstation"
 )
 
@@ -96,5 +99,38 @@ func TestCohortFreezesTheReportedSampleCounts(t *testing.T) {
 				t.Errorf("workstation %d has withheld %d updates, expected 1", index, count)
 			}
 		}
+	})
+}
+
+func TestConfiguredCountDoesNotScaleTheStepsOfPatients(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1, shortTimeout, shortTimeout, func(settings *membership.Settings) {
+			settings.Privacy, settings.PrivacyUnit = membership.PrivacyDifferential, differential.Patient
+			settings.ClipNorm, settings.NormLimit, settings.NoiseSurvivorFraction = 1, 0, differential.One/2
+			settings.RoundRho, settings.MaxRho = differential.One/100, differential.One
+		})
+		for index := range hospitalCount {
+			cluster.startAgent(index)
+			// Only workstation 0 has fewer patients than its config.toml states.
+			sum, err := safetensors.Encode(&safetensors.File{
+				Tensors:  []safetensors.Tensor{{Name: "weight", DType: safetensors.F64, Shape: []int{2}, Data: make([]byte, 16)}},
+				Metadata: map[string]string{model.PatientClipNormKey: "1", SampleCountKey: fmt.Sprint(2 + 30*index)},
+			})
+			requireNoError(t, err)
+			client := cluster.newSocketClient(index)
+			cluster.startInBackground(func(ctx context.Context) (err error) {
+				for number := uint64(0); err == nil; {
+					if number, _, err = client.fetchTask(ctx, number); err == nil {
+						_, err = client.sendUpdate(ctx, number, sum)
+					}
+				}
+				return nil
+			})
+		}
+		cluster.waitForRecord(1, 1, workstation.OutcomeFinalized, "")
+		if receipt := cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "").Receipt; receipt.SampleCount != 2 {
+			t.Errorf("round 2 credits %d samples, expected 2", receipt.SampleCount)
+		}
+		cluster.waitForRecord(0, 1, workstation.OutcomeRefused, "the trainer reports 2")
 	})
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -18,10 +19,10 @@ import (
 const PatientClipNormKey = "fedledger.patient_clip_norm"
 
 // EncodeNoisyUpdate is EncodeUpdate under differential privacy. For differential.Workstation, trained is a model, whose
-// whole difference is clipped to the limit. For differential.Patient it is the F64 sum of the clipped steps of
-// sampleCount patients. Every coordinate gets the noise of weight, and a non-finite contribution counts as zero, so no
-// error depends on the values of averaged tensors. The result exceeds its budget with a probability below e⁻⁷², and
-// must then be discarded without another attempt.
+// whole difference is clipped to the limit. For differential.Patient it is the F64 sum of the clipped steps of as
+// many patients as it reports, or else of sampleCount. Every coordinate gets the noise of weight, and a non-finite
+// contribution counts as zero, so no error depends on the values of averaged tensors. The result exceeds its budget
+// with a probability below e⁻⁷², and must then be discarded without another attempt.
 func (manifest *Manifest) EncodeNoisyUpdate(
 	destination []int32, global, trained []byte, encoding Encoding, weight Weight, sampleCount uint32, random io.Reader,
 ) (Clipping, error) {
@@ -50,6 +51,14 @@ func (manifest *Manifest) EncodeNoisyUpdate(
 	tensors, err := manifest.parseContribution(global, trained, encoding, weight)
 	if err != nil {
 		return Clipping{}, err
+	}
+	if encoding.PrivacyUnit == differential.Patient && !manifest.IsSummed() {
+		patientCount, _, err := ReadSampleCount(trained)
+		if err != nil {
+			return Clipping{}, err
+		}
+		// A divisor below the weight would let one patient move the update by more than the clip norm.
+		unitCount = max(uint64(cmp.Or(patientCount, sampleCount)), weight.SampleCount)
 	}
 	chunks := manifest.listChunks()
 	seeds := make([]byte, 32*len(chunks))

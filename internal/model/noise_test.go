@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"tavora.example/fedledger/internal/differential"
@@ -194,5 +195,20 @@ func BenchmarkNoise(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/parameterCount, "ns/element")
 		})
+	}
+}
+
+func TestSumOfStepsIsDividedByItsOwnPatientCount(t *testing.T) {
+	const clipScale, step = 100_000, testClipNorm / 4
+	round := newNoisyRound(differential.Patient, 1, clipScale)
+	noise := round.encodeValues([]float64{0}, 1)[0]
+	// The check-in has 100 patients, and the roster's weight is 80.
+	for patientCount, expectedWeight := range map[int]float64{400: 80, 100: 80, 90: 80, 20: 20} {
+		file := requireValue(safetensors.Parse(round.buildContribution([]float64{step * float64(patientCount)})))
+		file.Metadata[SampleCountKey] = strconv.Itoa(patientCount)
+		update := requireValue(round.encodeFile(requireValue(safetensors.Encode(file)), 1))
+		if weight := float64(update[0]-noise) / clipScale * testClipNorm / step; math.Abs(weight-expectedWeight) > 0.01 {
+			t.Errorf("patientCount=%d: the mean step has the weight %.2f, expected %g", patientCount, weight, expectedWeight)
+		}
 	}
 }
