@@ -103,7 +103,7 @@ func (totals *totals) computeTables(protection protection, hasTests bool) (table
 			statisticsByKind[question.Kind](group)
 		}
 		if hasTests && question.Kind == query.Survival && len(question.By) > 0 {
-			tests = append(tests, testLogRank(question.Name, groups, totals.noiseDeviation))
+			tests = append(tests, testLogRank(question.Name, groups, totals.noiseDeviation, totals.fileDigest))
 		}
 	}
 	return append(tables, tests...)

@@ -532,8 +532,12 @@ questions = [{kind = "confusion", columns = ["died", "predicted"]}]
 	}
 }
 
+func newRandom(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }
+
+// The test is conservative. 200 trials could not tell its level from the lower limit of 1%.
 func TestNoisyLogRankKeepsItsLevelAndHasPower(t *testing.T) {
-	const trialCount, rowCount, deviation = 200, 600, 10
+	t.Parallel()
+	const trialCount, rowCount, deviation = 2000, 600, 10
 	definition := querytest.Parse(querytest.Differential + strings.NewReplacer(
 		"max = 12", "max = 1500", "bin_width = 1", "bin_width = 300", `, "C"`, "").Replace(survivalQuery))
 	countRejections := func(trialCount, rowCount int, hasEffect bool) (count int) {
@@ -551,7 +555,7 @@ func TestNoisyLogRankKeepsItsLevelAndHasPower(t *testing.T) {
 		}
 		return count
 	}
-	if count := countRejections(trialCount, rowCount, false); count < 2 || count > trialCount/10 {
+	if count := countRejections(trialCount, rowCount, false); count < trialCount/100 || count > trialCount/10 {
 		t.Errorf("%d of %d tests reject equal arms, expected 5%%", count, trialCount)
 	} else {
 		t.Logf("%d of %d tests reject equal arms", count, trialCount)

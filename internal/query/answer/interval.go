@@ -11,6 +11,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	"tavora.example/fedledger/internal/parallel"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // Of replicateCount replicates, tailCount are outside a 95% interval on each side.
@@ -44,7 +45,7 @@ func (totals *totals) simulateIntervals(tables []*Table) {
 	parallel.ForEach(replicateCount, func(index int) {
 		replicate := *totals
 		replicate.tables = nil
-		random := rand.New(rand.NewPCG(uint64(index), binary.LittleEndian.Uint64(totals.fileDigest[:])))
+		random := newReplicateRandom(totals.fileDigest, index)
 		for _, table := range totals.tables {
 			replicate.tables = append(replicate.tables, table.addNoise(totals.noiseDeviation, random))
 		}
@@ -75,7 +76,9 @@ func (totals *totals) simulateIntervals(tables []*Table) {
 	}
 }
 
-func newRandom(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }
+func newReplicateRandom(fileDigest wire.Digest, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(index), binary.LittleEndian.Uint64(fileDigest[:])))
+}
 
 // addNoise returns a copy of table with further noise, which has deviation in a count.
 func (table tableTotals) addNoise(deviation float64, random *rand.Rand) (noisy tableTotals) {

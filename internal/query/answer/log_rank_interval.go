@@ -6,6 +6,8 @@ import (
 
 	"gonum.org/v1/gonum/mat"
 	"gonum.org/v1/gonum/stat/distuv"
+
+	"tavora.example/fedledger/internal/wire"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 //
 // The statistic's root is the norm of the scores under the inverse covariance. By the triangle inequality, noise moves
 // it by at most the norm of the scores' error, and by the effect of the covariance's error.
-func boundLogRankStatistic(groups []*group, noiseDeviation float64) (lowest, highest float64) {
+func boundLogRankStatistic(groups []*group, noiseDeviation float64, fileDigest wire.Digest) (lowest, highest float64) {
 	// The scores add up to zero, so the last follows from the others.
 	size := len(groups) - 1
 	scores, covariance := computeLogRankScores(groups)
@@ -33,7 +35,7 @@ func boundLogRankStatistic(groups []*group, noiseDeviation float64) (lowest, hig
 	statistic := mat.Dot(scores.SliceVec(0, size), &solution)
 	distances := make([]float64, boundReplicateCount)
 	for index := range distances {
-		scoreErrors, noisyCovariance := simulateLogRankScores(groups, noiseDeviation, index)
+		scoreErrors, noisyCovariance := simulateLogRankScores(groups, noiseDeviation, newReplicateRandom(fileDigest, index))
 		scoreErrors.SubVec(scoreErrors, scores)
 		var whitened mat.VecDense
 		isStable := factors.SolveVecTo(&whitened, scoreErrors.SliceVec(0, size)) == nil

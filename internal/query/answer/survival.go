@@ -2,12 +2,14 @@ package answer
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"gonum.org/v1/gonum/mat"
 	"gonum.org/v1/gonum/stat"
 
 	"tavora.example/fedledger/internal/query"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // minRiskDeviationCount leaves a standard error without an upper bound if its divisor is within 4.5 deviations of
@@ -131,7 +133,7 @@ func (group *group) findMedian(curve []survivalPoint) Value {
 }
 
 // testLogRank compares the groups that have no missing value. The variance of the test includes that of the noise.
-func testLogRank(question string, groups []*group, noiseDeviation float64) *Table {
+func testLogRank(question string, groups []*group, noiseDeviation float64, fileDigest wire.Digest) *Table {
 	const replicateCount = 400
 	groups = slices.DeleteFunc(slices.Clone(groups), func(group *group) bool {
 		return slices.Contains(group.labels, query.MissingLabel)
@@ -139,12 +141,12 @@ func testLogRank(question string, groups []*group, noiseDeviation float64) *Tabl
 	scores, covariance := computeLogRankScores(groups)
 	var lowest, highest float64
 	if noiseDeviation > 0 {
-		lowest, highest = boundLogRankStatistic(groups, noiseDeviation)
+		lowest, highest = boundLogRankStatistic(groups, noiseDeviation, fileDigest)
 		replicates := mat.NewDense(replicateCount, len(groups), nil)
 		for index := range replicateCount {
 			// The difference cancels the products of two added noise terms, which the noisy counts already account for.
-			difference, _ := simulateLogRankScores(groups, noiseDeviation, index)
-			opposite, _ := simulateLogRankScores(groups, -noiseDeviation, index)
+			difference, _ := simulateLogRankScores(groups, noiseDeviation, newReplicateRandom(fileDigest, index))
+			opposite, _ := simulateLogRankScores(groups, -noiseDeviation, newReplicateRandom(fileDigest, index))
 			difference.SubVec(difference, opposite)
 			difference.ScaleVec(0.5, difference)
 			replicates.SetRow(index, difference.RawVector().Data)
@@ -179,9 +181,8 @@ func testLogRank(question string, groups []*group, noiseDeviation float64) *Tabl
 	}
 }
 
-// simulateLogRankScores is computeLogRankScores after further noise. A negative deviation negates the noise of seed.
-func simulateLogRankScores(groups []*group, deviation float64, seed int) (*mat.VecDense, *mat.SymDense) {
-	random := newRandom(seed)
+// simulateLogRankScores is computeLogRankScores after further noise. A negative deviation negates that noise.
+func simulateLogRankScores(groups []*group, deviation float64, random *rand.Rand) (*mat.VecDense, *mat.SymDense) {
 	var noisyGroups []*group
 	for _, original := range groups {
 		noisy := *original
