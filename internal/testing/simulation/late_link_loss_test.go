@@ -125,6 +125,15 @@ func TestStandbyServesAfterALateLinkLossWithAShortGracePeriod(t *testing.T) {
 	}
 }
 
+// This seed draws a training time of 998.8 ms.
+func TestLongestTrainingTimeIsPunctualInAShortPhase(t *testing.T) {
+	schedule, _ := newShortPhaseSchedule(95)
+	schedule.Settings.SubmitTimeout = membership.Duration(time.Second)
+	schedule.Settings.GracePeriod = membership.Duration(3 * time.Second)
+	addLinkLoss(schedule, simulation.FaultSendFailure)
+	requireCount(t, runSchedule(t, schedule), "receipts", shortPhaseRoundCount*workstationsPerRound)
+}
+
 // newFailureAfterDeadlineSchedule starts the fault about 0.3 s after the deadline, during a batch of about 6 s.
 func newFailureAfterDeadlineSchedule(kind simulation.FaultKind) *simulation.Schedule {
 	schedule, hospital := newShortPhaseSchedule(1)

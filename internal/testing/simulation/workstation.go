@@ -170,7 +170,9 @@ func (current *participation) takePart(actor *actor) {
 			protocol.Request{Operation: protocol.GetRoster, Round: current.round})
 	}
 	if response.Refusal == nil && current.maskUpdate(actor, response) {
-		actor.sleep(drawDuration(actor.random, time.Millisecond, maxTrainingTime))
+		// A punctual workstation leaves time for the roster's response and for its request.
+		latestEnd := time.Duration(actor.schedule.Settings.SubmitTimeout) - 2*actor.schedule.MaxLatency
+		actor.sleep(min(drawDuration(actor.random, time.Millisecond, maxTrainingTime), latestEnd))
 		if leads := current.home.hospital.UploadLeads; len(leads) > 0 {
 			current.waitUntilUpload(actor, leads[current.id%len(leads)])
 		}
