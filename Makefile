@@ -59,7 +59,7 @@ DIST_COMMIT = $(shell git describe --always --dirty --exclude '*')
 DIST_ROOT = $(DIST_DIRECTORY)/fedledger-$(DIST_COMMIT)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build run-tools simulator demo test test-go witness-tools test-changed test-quick test-mutations test-toolchains test-upgrade
-.PHONY: golden record-ledger lint lint-go vulnerabilities cross race race-virtual-time race-compute race-real-time fuzz install dist clean
+.PHONY: golden record-ledger lint lint-go vulnerabilities vulnerability-database cross race race-virtual-time race-compute race-real-time fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -151,11 +151,12 @@ $(GOLANGCI_LINT):
 	$(WITHOUT_SIMD) GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
 # It scans the source, because it misses Go's own vulnerabilities in a binary whose version names an experiment.
-vulnerabilities: ## Scan for published vulnerabilities, if VULNERABILITY_DATABASE is reachable
-	@if curl --fail --silent --max-time 20 --output /dev/null $(VULNERABILITY_DATABASE)/index/db.json; then \
-		$(WITHOUT_SIMD) go run golang.org/x/vuln/cmd/govulncheck@$(GOVULNCHECK_VERSION) \
-			-db $(VULNERABILITY_DATABASE) ./cmd/fedledger ./workstation ./audit; \
-	else echo "Skipped govulncheck: $(VULNERABILITY_DATABASE) is unreachable."; fi
+vulnerabilities: vulnerability-database ## Scan for published vulnerabilities (needs VULNERABILITY_DATABASE)
+	$(WITHOUT_SIMD) go run golang.org/x/vuln/cmd/govulncheck@$(GOVULNCHECK_VERSION) \
+		-db $(VULNERABILITY_DATABASE) ./cmd/fedledger ./workstation ./audit
+
+vulnerability-database:
+	curl --fail --silent --show-error --max-time 20 --output /dev/null $(VULNERABILITY_DATABASE)/index/db.json
 
 witness-tools:
 	test -x "$(LITEWITNESS)" || $(WITHOUT_SIMD) GOBIN="$$(dirname "$(LITEWITNESS)")" go install \

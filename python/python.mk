@@ -32,6 +32,7 @@ lint-python: $(TEST_ENVIRONMENT)/installed ## Check the format, lint and types o
 else
 test-python lint-python:
 	@echo "Skipped the Python $(if $(filter test-%,$@),tests,linters): $(PYTHON) is not Python 3.11 or later with the venv module."
+	@test -z "$$CI"
 endif
 
 test-examples: build $(EXAMPLE_ENVIRONMENT)/installed ## Train the examples with PyTorch and Flower, and test NVFlare and the trackers (installs 6 GB)
