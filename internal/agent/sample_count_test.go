@@ -109,11 +109,12 @@ func TestConfiguredCountDoesNotScaleTheStepsOfPatients(t *testing.T) {
 			settings.ClipNorm, settings.NormLimit, settings.NoiseSurvivorFraction = 1, 0, differential.One/2
 			settings.RoundRho, settings.MaxRho = differential.One/100, differential.One
 		})
+		zeros := safetensors.Tensor{Name: "weight", DType: safetensors.F64, Shape: []int{2}, Data: make([]byte, 16)}
 		for index := range hospitalCount {
 			cluster.startAgent(index)
 			// Only workstation 0 has fewer patients than its config.toml states.
 			sum, err := safetensors.Encode(&safetensors.File{
-				Tensors:  []safetensors.Tensor{{Name: "weight", DType: safetensors.F64, Shape: []int{2}, Data: make([]byte, 16)}},
+				Tensors:  []safetensors.Tensor{zeros},
 				Metadata: map[string]string{model.PatientClipNormKey: "1", SampleCountKey: fmt.Sprint(2 + 30*index)},
 			})
 			requireNoError(t, err)

@@ -207,8 +207,9 @@ func TestSumOfStepsIsDividedByItsOwnPatientCount(t *testing.T) {
 		file := requireValue(safetensors.Parse(round.buildContribution([]float64{step * float64(patientCount)})))
 		file.Metadata[SampleCountKey] = strconv.Itoa(patientCount)
 		update := requireValue(round.encodeFile(requireValue(safetensors.Encode(file)), 1))
-		if weight := float64(update[0]-noise) / clipScale * testClipNorm / step; math.Abs(weight-expectedWeight) > 0.01 {
-			t.Errorf("patientCount=%d: the mean step has the weight %.2f, expected %g", patientCount, weight, expectedWeight)
+		weight := float64(update[0]-noise) / clipScale * testClipNorm / step
+		if math.Abs(weight-expectedWeight) > 0.01 {
+			t.Errorf("patientCount=%d: weight=%.2f, expected %g", patientCount, weight, expectedWeight)
 		}
 	}
 }

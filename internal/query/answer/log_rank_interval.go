@@ -35,7 +35,8 @@ func boundLogRankStatistic(groups []*group, noiseDeviation float64, fileDigest w
 	statistic := mat.Dot(scores.SliceVec(0, size), &solution)
 	distances := make([]float64, boundReplicateCount)
 	for index := range distances {
-		scoreErrors, noisyCovariance := simulateLogRankScores(groups, noiseDeviation, newReplicateRandom(fileDigest, index))
+		random := newReplicateRandom(fileDigest, index)
+		scoreErrors, noisyCovariance := simulateLogRankScores(groups, noiseDeviation, random)
 		scoreErrors.SubVec(scoreErrors, scores)
 		var whitened mat.VecDense
 		isStable := factors.SolveVecTo(&whitened, scoreErrors.SliceVec(0, size)) == nil

@@ -17,7 +17,8 @@ const soundnessGridSize = 100
 func boundGaussianMean(rate, period, squaredNorm float64) (bound float64) {
 	var coefficients []float64
 	for frequency := 0.0; frequency*math.Pi/period < 6*math.Sqrt(rate); frequency++ {
-		exponent := math.Pow(math.Pi*frequency/period, 2) / rate
+		angle := math.Pi * frequency / period
+		exponent := angle * angle / rate
 		coefficients = append(coefficients, min(2, frequency+1)*math.Sqrt(math.Pi/rate)/period*math.Exp(-exponent))
 	}
 	for index := 1; index <= soundnessGridSize; index++ {

@@ -15,7 +15,7 @@ import (
 const SketchLength = 2 * sketch.RowCount
 
 // MaxBudget is an eighth of the modulus, so the squared limit fits an int64. Any vector of six budgets or more, also
-// one whose sketch wraps around the field, passes with a probability below 2⁻⁶⁴ (journal/soundness-of-the-norm-test.md).
+// one whose sketch wraps around p, passes with a probability below 2⁻⁶⁴ (journal/soundness-of-the-norm-test.md).
 const MaxBudget = 1<<28 - 1
 
 // Sketch is a linear image of a vector. Its elements are canonical, unless it is untrusted.
