@@ -27,6 +27,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [The norm test's soundness for every vector](soundness-of-the-norm-test.md) | |
+| [Checks that had been loosened, skipped or changed](restored-checks.md) | |
 | [The figures of protocol 5](figures-of-protocol-5.md) | |
 | [Downloads that still repeat bytes or do not finish](open-download-bugs.md) | |
 | [The first round is slower, and `full-size` is slower than the release](slower-first-round.md) | |
@@ -231,6 +233,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [The sum of the patients' steps was divided by the check-in's count](bug-patient-steps-are-divided-by-another-count.md) | |
 | [Scans of the log were free for light gateways, and declined answers were still sent](bug-uncharged-scans-and-declined-builds.md) | |
 | [A roster waited 10 minutes for a stopped validator after a sampled round](bug-sampled-round-waits-for-a-stopped-holder.md) | |
 | [The run clock ignored a hypervisor's steal time](bug-run-clock-ignores-steal-time.md) | |
