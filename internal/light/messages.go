@@ -78,6 +78,8 @@ func (light *Node) routeToGateway(from identity.PublicKey, message wire.Message)
 	switch message.Kind {
 	case wire.KindAcknowledgement:
 		return roles.gateway.HandleReply(validator, wire.GetHeader[protocol.DeliveryReply](message))
+	case wire.KindReservationReport:
+		roles.gateway.HandleReservationReport(validator, wire.GetHeader[protocol.ReservationReport](message))
 	case wire.KindShardResponse:
 		roles.gateway.HandleShardResponse(validator, wire.GetHeader[protocol.ShardReference](message), message.Body)
 	case ledger.KindPayloadRequest:

@@ -18,7 +18,7 @@ var kindsFromLightGateway = []wire.Kind{
 	wire.KindPeerStatus, wire.KindQuery, wire.KindArtifactRequest, ledger.KindPayloads, ledger.KindInventory,
 	wire.KindCheckInDelivery, wire.KindCheckInProbe, wire.KindShardDelivery, wire.KindShardProbe,
 	wire.KindShardRequest, wire.KindParticipationRequest, wire.KindPiece, wire.KindFragment, wire.KindDecline,
-	wire.KindTaskTimeRequest,
+	wire.KindTaskTimeRequest, wire.KindReservation,
 }
 
 // lightSchedule decides which light gateways get a heartbeat. Each gets one in every peers.IdleInterval, when the phase

@@ -56,6 +56,9 @@ func listMessageTypes() wire.MessageTypes {
 		wire.KindTaskTimeRequest: {Decode: wire.DecodeAs[core.TaskTimeRequest], Limits: tasks},
 		wire.KindTaskTimeReport:  {Decode: wire.DecodeAs[core.TaskTimeReport], Limits: tasks},
 
+		wire.KindReservation:       {Decode: wire.DecodeAs[protocol.Reservation], Limits: scalar},
+		wire.KindReservationReport: {Decode: wire.DecodeAs[protocol.ReservationReport], Limits: scalar},
+
 		wire.KindShardDelivery: {Decode: wire.DecodeAs[protocol.ShardDelivery], Limits: batch, Body: shard},
 		wire.KindShardSum:      {Decode: wire.DecodeAs[protocol.ShardSumReference], Limits: scalar, Body: shard},
 

@@ -38,6 +38,11 @@ func (manager *roleManager) routeRoundMessage(key identity.PublicKey, message wi
 		if !isAnswered {
 			roles.custodian.HandleProbe(from, probe)
 		}
+	case wire.KindReservation:
+		// Before the deadline, a faulty gateway could prevent the failover of its workstations.
+		if roles.phase == protocol.PhaseSubmit && roles.timer.IsDue() {
+			roles.custodian.HandleReservation(from, wire.GetHeader[protocol.Reservation](message))
+		}
 	case wire.KindShardRequest:
 		roles.custodian.HandleShardRequest(from, wire.GetHeader[protocol.ShardReference](message))
 	case wire.KindDecline:
@@ -62,6 +67,10 @@ func (manager *roleManager) routeValidatorMessage(
 		roles.relays.HandleReply(from, wire.GetHeader[protocol.DeliveryReply](message))
 		if roles.gateway != nil {
 			return roles.gateway.HandleReply(from, wire.GetHeader[protocol.DeliveryReply](message))
+		}
+	case wire.KindReservationReport:
+		if roles.gateway != nil {
+			roles.gateway.HandleReservationReport(from, wire.GetHeader[protocol.ReservationReport](message))
 		}
 	case wire.KindShardResponse:
 		response := wire.GetHeader[protocol.ShardReference](message)

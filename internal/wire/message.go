@@ -45,6 +45,8 @@ const (
 	KindFragmentReport
 	KindTaskTimeRequest
 	KindTaskTimeReport
+	KindReservation
+	KindReservationReport
 )
 
 // Kinds on LanePayload.

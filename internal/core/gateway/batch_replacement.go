@@ -17,7 +17,7 @@ import (
 // selectReplacedBatch returns the batch in transit that the next one, with ready, should replace, or nil.
 func (sealer *sealer) selectReplacedBatch(rule sealingRule, ready []*Submission, waiting backlog) *batch {
 	last := sealer.bundles.findLastBatch(ready[0].hospital)
-	if last == nil || !last.isReplaceable() || sealer.bundles.lateRejectionCount >= maxLateRejectionCount {
+	if last == nil || !last.isReplaceable() || sealer.bundles.reservations.isActive {
 		return nil
 	}
 	merged := slices.Concat(last.submissions, ready)
@@ -126,9 +126,6 @@ func (batch *batch) cancelReplacedBatch() {
 	if batch.replaced != nil && batch.replaced.state != bundleEnded {
 		replaced := getBatch(batch.replaced)
 		batch.sealer.slots.replacedCommitments[replaced.digest] = replaced.commitment
-		if !slices.ContainsFunc(replaced.submissions, isInOriginalBatch) {
-			setOriginalBatch(replaced.submissions, true)
-		}
 		replaced.cancel()
 	}
 	batch.replaced = nil

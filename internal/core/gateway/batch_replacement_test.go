@@ -96,6 +96,25 @@ func startSlowHospital(
 func startWithSlowLinks(
 	t *testing.T, workstationCount int, slowHospitals []int, adjustments ...func(*membership.Settings),
 ) *nodetest.Cluster {
+	cluster := newClusterWithSlowLinks(t, workstationCount, slowHospitals, adjustments...)
+	uploadOtherHospitals(cluster, workstationCount)
+	return cluster
+}
+
+// startSlowHospitalWithStandby makes the standby of hospital 0 the last of cluster.Validators. Its link is fast.
+func startSlowHospitalWithStandby(
+	t *testing.T, workstationCount int, phaseLength time.Duration,
+) (*nodetest.Cluster, *uplink) {
+	t.Parallel()
+	cluster := newClusterWithSlowLinks(t, workstationCount, []int{0, 1, 2, 3}, usePhaseLength(phaseLength))
+	cluster.Validators[0].AddStandby()
+	uploadOtherHospitals(cluster, workstationCount)
+	return cluster, startUplink(cluster)
+}
+
+func newClusterWithSlowLinks(
+	t *testing.T, workstationCount int, slowHospitals []int, adjustments ...func(*membership.Settings),
+) *nodetest.Cluster {
 	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, uplinkParameterCount,
 		append(adjustments, func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })...)
 	for _, index := range slowHospitals {
@@ -104,13 +123,16 @@ func startWithSlowLinks(
 		cluster.ApproveChange(change)
 		cluster.RunFor(2 * nodetest.PhaseTimeout)
 	}
+	return cluster
+}
+
+func uploadOtherHospitals(cluster *nodetest.Cluster, workstationCount int) {
 	all := cluster.Workstations
 	cluster.Workstations = append(slices.Clone(all[:workstationCount+1]),
 		all[2*workstationCount], all[3*workstationCount])
 	cluster.CheckIn(cluster.Workstations...)
 	cluster.Mask(cluster.Workstations...)
 	cluster.Upload(cluster.Workstations[workstationCount:]...)
-	return cluster
 }
 
 // uploadAndWait is runArrivals for receipts that take minutes.

@@ -14,10 +14,9 @@ type bundleList struct {
 	live []*bundle
 	// hasWastedDraft is set once a batch is discarded between the start of its shards and that of its manifest.
 	hasWastedDraft bool
-	// lateRejectionCount counts the own batches that a double submission has invalidated after the deadline.
-	lateRejectionCount int
-	remote             remoteFailures
-	normReports        normReports
+	reservations   reservationState
+	remote         remoteFailures
+	normReports    normReports
 }
 
 // endBundle discards sealed. Its remaining submissions wait to be sealed again.

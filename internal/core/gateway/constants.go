@@ -30,8 +30,6 @@ const (
 
 	// maxFailureCount is how many groups or batches one workstation may invalidate in a phase before it is refused.
 	maxFailureCount = 3
-	// After maxLateRejectionCount rejected batches, the bound H has time for only one more at the approved rates.
-	maxLateRejectionCount = 2
 	// maxWorkstationUploadCount lets a retry start beside an upload whose connection may be dead. Further ones wait.
 	maxWorkstationUploadCount = 2
 	// maxSupersededCount is the number of a workstation's replaced check-ins whose replay is recognized.

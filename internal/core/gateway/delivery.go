@@ -30,6 +30,9 @@ type delivery struct {
 	disperser     *transfer.Disperser
 
 	startedAt, finalizedAt time.Time
+	// observedBytes had been sent at observedAt, for observeOverdueDelivery.
+	observedBytes int
+	observedAt    time.Time
 	// heldUntil is on the wall clock. It is zero unless the certificate has waited for a shared block.
 	heldUntil time.Time
 	// belowQuorumAt is since when too few validators may acknowledge, or zero.

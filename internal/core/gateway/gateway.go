@@ -50,7 +50,7 @@ func New(config Config) *Gateway {
 		hasLateUpload: map[uint32]bool{}, restartDeadlines: map[uint32]time.Time{},
 		histories: map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
-	bundles := &bundleList{environment: shared, remote: newRemoteFailures()}
+	bundles := &bundleList{environment: shared, remote: newRemoteFailures(), reservations: newReservationState()}
 	slots := &slotCounter{
 		environment: shared, bundles: bundles, deliveries: map[wire.Digest]Account{},
 		earlierSlotCounts: map[Account]int{}, isExhausted: map[Account]bool{},
@@ -120,6 +120,7 @@ func (gateway *Gateway) Update() {
 		}
 	}
 	if gateway.Phase == protocol.PhaseSubmit {
+		gateway.cancelConflictingBatches()
 		gateway.updateChains()
 	}
 	for _, sealed := range slices.Clone(gateway.bundles.live) {
@@ -134,5 +135,6 @@ func (gateway *Gateway) Update() {
 	gateway.storage.releaseUnusedStorage()
 	gateway.startQueuedUploads()
 	gateway.submissions.updateIdleTimes()
+	gateway.sendReservation()
 	gateway.sealer.sealReadySubmissions()
 }

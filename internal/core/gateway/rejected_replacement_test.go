@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
-// creditAtValidator1 gets one of workstations credited just before each batch of hospital 0 would end.
+// creditAtValidator1 tries to get one of workstations credited just before each batch of hospital 0 would end.
 func creditAtValidator1(cluster *nodetest.Cluster, workstations []*nodetest.Workstation) {
 	for _, workstation := range workstations {
 		cluster.RunFor(19 * time.Second)
@@ -19,12 +19,47 @@ func creditAtValidator1(cluster *nodetest.Cluster, workstations []*nodetest.Work
 	}
 }
 
+// creditWithWithheldCertificates is creditAtValidator1 with certificates that exist before the first rejection.
+func creditWithWithheldCertificates(cluster *nodetest.Cluster, workstations []*nodetest.Workstation) {
+	var batches []*nodetest.Batch
+	var certificates [][]protocol.Acknowledgement
+	for index, workstation := range workstations {
+		var batch *nodetest.Batch
+		if index == 0 {
+			batch = cluster.MakeBatch(1, nil, workstation)
+		} else {
+			batch = cluster.MakeChildBatch(1, batches[index-1], nil, workstation)
+		}
+		batches = append(batches, batch)
+		// Validator 0 learns nothing of the batch.
+		own := cluster.Validators[1].Acknowledge(workstation.GetRound(), batch.Subject, nil)
+		certificates = append(certificates, append(cluster.Deliver(batch, 2, 3), own))
+	}
+	for index, batch := range batches {
+		cluster.RunFor(18 * time.Second)
+		cluster.Certify(workstations[index].GetRound(), batch, certificates[index]...)
+	}
+}
+
+// creditAtTheStandby needs no faulty validator.
+func creditAtTheStandby(cluster *nodetest.Cluster, workstations []*nodetest.Workstation) {
+	standby := cluster.Validators[len(cluster.Validators)-1]
+	for _, workstation := range workstations {
+		cluster.RunFor(18 * time.Second)
+		workstation.IsRepeated = true
+		workstation.StartUpload(standby)
+	}
+}
+
 // runDoubleSubmissions has honest workstations upload at honestLeads before the deadline, and faultyCount others 1 s
-// before it. Those are also credited at validator 1. The result is parallel to honestLeads.
-func runDoubleSubmissions(t *testing.T, honestLeads []time.Duration, faultyCount int) (isCredited []bool) {
+// before it. creditElsewhere then gets those. The result is parallel to honestLeads.
+func runDoubleSubmissions(
+	t *testing.T, honestLeads []time.Duration, faultyCount int,
+	creditElsewhere func(*nodetest.Cluster, []*nodetest.Workstation),
+) (isCredited []bool) {
 	const phaseLength, faultyLead = time.Minute, time.Second
 	// One more workstation drops out.
-	cluster, _ := startSlowHospital(t, len(honestLeads)+faultyCount+1, phaseLength)
+	cluster, _ := startSlowHospitalWithStandby(t, len(honestLeads)+faultyCount+1, phaseLength)
 	leads := slices.Concat(honestLeads, slices.Repeat([]time.Duration{faultyLead}, faultyCount))
 	for index, lead := range leads {
 		workstation := cluster.Workstations[index]
@@ -32,7 +67,7 @@ func runDoubleSubmissions(t *testing.T, honestLeads []time.Duration, faultyCount
 		cluster.RunAfter(phaseLength-lead, func() { workstation.StartUpload(workstation.Home) })
 	}
 	cluster.RunFor(phaseLength - faultyLead)
-	creditAtValidator1(cluster, cluster.Workstations[len(honestLeads):len(leads)])
+	creditElsewhere(cluster, cluster.Workstations[len(honestLeads):len(leads)])
 	cluster.RunFor(3 * time.Minute)
 	for _, workstation := range cluster.Workstations[:len(honestLeads)] {
 		isCredited = append(isCredited, workstation.Response != nil && workstation.Response.Refusal == nil)
@@ -40,13 +75,12 @@ func runDoubleSubmissions(t *testing.T, honestLeads []time.Duration, faultyCount
 	return isCredited
 }
 
-// Without replacements, the second update is credited beside up to 5 faulty workstations, and the first beside any.
 func TestRejectedReplacementsDoNotCostTheOriginalBatchItsCredit(t *testing.T) {
-	for faultyCount, expectedCount := range map[int]int{5: 2, 16: 1} {
+	for _, faultyCount := range []int{5, 16} {
 		t.Run(fmt.Sprint("faultyCount=", faultyCount), func(t *testing.T) {
-			isCredited := runDoubleSubmissions(t, listSeconds(15, 1), faultyCount)
-			if slices.Contains(isCredited[:expectedCount], false) {
-				t.Errorf("isCredited=%v, expected the first %d", isCredited, expectedCount)
+			isCredited := runDoubleSubmissions(t, listSeconds(15, 1), faultyCount, creditAtValidator1)
+			if slices.Contains(isCredited, false) {
+				t.Errorf("isCredited=%v, expected both", isCredited)
 			}
 		})
 	}
@@ -72,11 +106,15 @@ func TestOriginalBatchWithADoubleSubmissionIsNotRepeatedAlone(t *testing.T) {
 }
 
 func TestDoubleSubmissionsOnASlowLinkCostNoCredit(t *testing.T) {
-	isCredited := runDoubleSubmissions(t, listSeconds(1), 8)
-	knownissue.ExpectFailure(t, "each rejection costs a batch, and the bound has three", func() error {
-		if !isCredited[0] {
-			return fmt.Errorf("isCredited=%v beside 8 faulty workstations, expected true", isCredited)
-		}
-		return nil
-	})
+	for name, creditElsewhere := range map[string]func(*nodetest.Cluster, []*nodetest.Workstation){
+		"new certificates":      creditAtValidator1,
+		"withheld certificates": creditWithWithheldCertificates,
+		"standby":               creditAtTheStandby,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if isCredited := runDoubleSubmissions(t, listSeconds(1), 8, creditElsewhere); !isCredited[0] {
+				t.Errorf("isCredited=%v beside 8 faulty workstations, expected true", isCredited)
+			}
+		})
+	}
 }

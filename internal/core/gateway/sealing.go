@@ -62,8 +62,9 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	if sealer.isRemote(hospital) && sealer.Phase == protocol.PhaseSubmit {
 		ready = sealer.selectRemoteSubmissions(ready)
 	}
-	if rule.freeSlotCount > 1 {
-		ready = sealer.bundles.selectOriginalSubmissions(ready)
+	ready = sealer.bundles.selectConfirmedSubmissions(ready)
+	if len(ready) == 0 {
+		return false
 	}
 	if fitting := sealer.selectWithinBudget(ready); len(fitting) < len(ready) {
 		ready = fitting

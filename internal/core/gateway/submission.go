@@ -20,9 +20,8 @@ type Submission struct {
 	requestedAt, readyAt time.Time
 	// isRebuilding is set once another submission has invalidated a bundle of this one.
 	isRebuilding bool
-	// isInOriginalBatch marks the members of the batch that began a series of replacements, unless the ledger would
-	// have rejected that batch too.
-	isInOriginalBatch bool
+	// reservedAt is since when the gateway has reserved the submission, or zero.
+	reservedAt time.Time
 	// idleTime is for how long the gateway has waited for the workstation without progress, and wasIdle whether it did
 	// at the last update.
 	idleTime time.Duration

@@ -9,6 +9,7 @@ import (
 // Update follows the ledger's decisions. It verifies the shards that have waited for their parent, and frees the memory
 // of those that will not be summed. All shards stay on the disk until the round ends.
 func (custodian *Custodian) Update() {
+	custodian.updateReservations()
 	if custodian.updatedHeight != custodian.State.Height {
 		custodian.updatedHeight = custodian.State.Height
 		custodian.updateBatches()

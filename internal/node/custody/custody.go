@@ -61,6 +61,9 @@ type Custodian struct {
 	// diskAnswers is used only if keepsShardsOnDisk.
 	keepsShardsOnDisk bool
 	diskAnswers       map[identity.GatewayIndex][]*diskAnswer
+	// deferred lists the batches whose acknowledgement waits for one of reservations.
+	reservations map[identity.GatewayIndex]reservation
+	deferred     []*storedDelivery
 }
 
 // storedDelivery is one delivery. stored is nil until it is verified and synced.
@@ -68,6 +71,8 @@ type storedDelivery struct {
 	subject wire.Digest
 	account gateway.Account
 	stored  *record
+	// isAcknowledged is also set for a delivery that an earlier process may have acknowledged.
+	isAcknowledged bool
 	// group is set from the delivery of check-ins until their first certificate.
 	group *protocol.CheckInGroup
 
@@ -76,6 +81,8 @@ type storedDelivery struct {
 	unverified *record
 	// verifyingSince is when a worker got the shard, or zero.
 	verifyingSince time.Time
+	// reportAt is zero unless a reservation has deferred the acknowledgement. It is when to report that next.
+	reportAt time.Time
 	// isUnacceptable is set once the ledger cannot accept the batch, and isReleased once its shard is freed.
 	isUnacceptable, isReleased bool
 	spill                      spillState
@@ -90,6 +97,7 @@ func New(config Config) *Custodian {
 		splitDeliveries: map[identity.GatewayIndex]splitDelivery{},
 	}
 	custodian.deliveredCounts = map[identity.GatewayIndex]int{}
+	custodian.reservations = map[identity.GatewayIndex]reservation{}
 	custodian.diskAnswers = map[identity.GatewayIndex][]*diskAnswer{}
 	hospitalCount := len(config.State.Membership.Hospitals)
 	custodian.keepsShardsOnDisk = custodian.countMemoryShards() < min(hospitalCount, memberPoolShardCount)
@@ -98,7 +106,7 @@ func New(config Config) *Custodian {
 		hasBlob[BlobDirectory+"/"+name] = true
 	}
 	visitRecords(config.Store, config.State.Domain.Round, func(stored *record) {
-		held := &storedDelivery{subject: stored.Subject, account: stored.Account, stored: stored}
+		held := &storedDelivery{subject: stored.Subject, account: stored.Account, stored: stored, isAcknowledged: true}
 		custodian.deliveries[stored.Subject] = held
 		if stored.Manifest != nil {
 			held.commitment = &stored.Manifest.Commitment
@@ -224,9 +232,10 @@ func (custodian *Custodian) HandleProbe(from identity.GatewayIndex, probe *proto
 // acknowledge signs for a delivery that is synced. One that is not yet gets its reply later.
 func (custodian *Custodian) acknowledge(held *storedDelivery) {
 	stored := held.stored
-	if stored == nil {
+	if stored == nil || custodian.deferAcknowledgement(held) {
 		return
 	}
+	held.isAcknowledged = true
 	signature := custodian.Key.Sign(protocol.ComputeAcknowledgementDigest(custodian.State.Domain, stored.Subject,
 		stored.Accepted))
 	custodian.sendReply(held.account.Gateway,

@@ -113,6 +113,8 @@ var messageKinds = map[string]wire.Kind{
 	"ParticipationReport":  wire.KindParticipationReport,
 	"TaskTimeRequest":      wire.KindTaskTimeRequest,
 	"TaskTimeReport":       wire.KindTaskTimeReport,
+	"Reservation":          wire.KindReservation,
+	"ReservationReport":    wire.KindReservationReport,
 }
 
 func addMessages(t *testing.T, vectors golden.Vectors) {

@@ -62,8 +62,13 @@ var creditBugs = []bug{{
 	replacement: "if false {",
 	detectors:   []string{"agent.TestTrainerThatReturnsAfterTheRosterGetsTheNextRound"},
 }, {
-	name: "gateway: rejected replacements cost the original batch", file: "core/gateway/batch_replacement.go",
-	original:    "setOriginalBatch(replaced.submissions, true)",
+	name: "gateway: a rejection causes no reservation", file: "core/gateway/reservations.go",
+	original:    "list.reservations.isActive = true",
 	replacement: "",
 	detectors:   []string{"core/gateway.TestRejectedReplacementsDoNotCostTheOriginalBatchItsCredit"},
+}, {
+	name: "custody: a workstation with a withheld certificate is confirmed", file: "node/custody/reservations.go",
+	original:    "acknowledged[member.Workstation] = true",
+	replacement: "acknowledged[member.Workstation] = false",
+	detectors:   []string{"core/gateway.TestDoubleSubmissionsOnASlowLinkCostNoCredit"},
 }}
