@@ -17,8 +17,9 @@ It does not if a double submitter was in that batch, which the ledger would then
 
 **Cost.** The later updates need one more batch after two rejections, as they did without replacements. Other rounds are unchanged.
 
-**What stays open.** Updates that first share a batch with the faulty ones still lose their credit if the rejections outlast H, also without replacements.
+[Reservations](bug-double-submissions.md) have since replaced this fix, and closed what follows.
+
+**What stayed open.** Updates that first share a batch with the faulty ones still lose their credit if the rejections outlast H, also without replacements.
 Only the first batch of a series is restored, so this includes an update that a replacement added before the faulty ones came. A gateway cannot tell which member will be credited elsewhere, and each attempt takes a batch.
 
 **Tests:** `gateway.TestRejectedReplacementsDoNotCostTheOriginalBatchItsCredit`, `gateway.TestOriginalBatchWithADoubleSubmissionIsNotRepeatedAlone`, and a mutation.
-`gateway.TestDoubleSubmissionsOnASlowLinkCostNoCredit` expects the open failure.
