@@ -48,6 +48,8 @@ type LineageStep struct {
 	TrainerDigest  string            `json:"trainer_digest,omitempty"`
 	ManifestDigest string            `json:"manifest_digest,omitempty"`
 	Configuration  map[string]string `json:"configuration,omitempty"`
+	// EarlierConfigurations is empty unless only some updates come from a repeated round with another configuration.
+	EarlierConfigurations []map[string]string `json:"earlier_configurations,omitempty"`
 	// Privacy is the policy. It is empty before protocol 5.
 	Privacy string `json:"privacy,omitempty"`
 	// Budget is the cost of all the study's releases up to the step's last round, discarded ones included.
@@ -79,6 +81,7 @@ func TraceLineage(ctx context.Context, genesis *Genesis, directory string, model
 	graph := &modelGraph{
 		current:    map[membership.StudyID]*modelNode{},
 		firstNodes: map[wire.Digest]*modelNode{}, nodes: map[modelKey]*modelNode{}, pending: contributorSums{},
+		repeated: map[membership.StudyID]*repeatedUpdates{},
 	}
 	founding := modelReplacement{Model: newLedgerState(genesis).getCurrentModel(0)}
 	graph.addReplacement(0, membership.FoundingStudyName, founding)
@@ -123,35 +126,54 @@ type modelGraph struct {
 	current    map[membership.StudyID]*modelNode
 	nodes      map[modelKey]*modelNode
 	firstNodes map[wire.Digest]*modelNode
-	// pending holds the contributions to the round in progress.
-	pending contributorSums
+	// pending holds the contributions to the round in progress, and pendingWorkstations their names.
+	pending             contributorSums
+	pendingWorkstations []string
+	repeated            map[membership.StudyID]*repeatedUpdates
 }
 
 func (graph *modelGraph) visitEntry(replay *replay, entry entry, _ []byte) {
 	state := replay.state
 	switch body := entry.body.(type) {
+	case *auditlog.RoundOpen:
+		graph.getRepeatedUpdates(state.RoundStudy).openRound(state.getRoundStudy())
 	case *auditlog.Contribution:
+		graph.pendingWorkstations = append(graph.pendingWorkstations, body.Workstation)
 		graph.pending.addContributor(Contributor{
 			body.Hospital, formatOptionalDigest(body.TrainerDigest), body.DataVersion, 1, uint64(body.SampleCount),
 		})
 	case *auditlog.RoundResult:
+		study, repeated := state.getRoundStudy(), graph.getRepeatedUpdates(state.RoundStudy)
+		roundConfiguration := study.getRoundConfiguration()
 		if body.IsModelApplied {
-			study := state.getRoundStudy()
+			configuration, earlier := repeated.listConfigurations(graph.pendingWorkstations, roundConfiguration)
 			key := state.getCurrentModel(body.Study)
 			key.Round = body.Round
 			graph.addNode(graph.current[body.Study], key, LineageStep{
 				Kind: StepTrained, Study: study.getName(), TermsDigest: formatOptionalDigest(study.TermsDigest),
-				TrainerDigest: formatOptionalDigest(study.Terms.Trainer), Configuration: study.getRoundConfiguration(),
+				TrainerDigest: formatOptionalDigest(study.Terms.Trainer), Configuration: configuration,
 				Privacy: string(study.Settings.Privacy), Budget: study.newPrivacyReport(),
 				Contributors: graph.pending.listSorted(), ManifestDigest: formatOptionalDigest(study.Terms.Manifest),
-				Query: cmp.Or(study.Terms.Query, &membership.Query{}).Definition,
+				Query: cmp.Or(study.Terms.Query, &membership.Query{}).Definition, EarlierConfigurations: earlier,
 			})
 		}
+		// An agent of an earlier protocol has discarded its update at a change of the configuration.
+		if state.RoundProtocol >= firstMeasuringProtocol {
+			repeated.endRound(body, graph.pendingWorkstations, roundConfiguration)
+		}
 		clear(graph.pending)
+		graph.pendingWorkstations = nil
 	}
 	if state.Replacement != (modelReplacement{}) {
 		graph.addReplacement(entry.Round, state.Studies[state.Replacement.Model.Study].getName(), state.Replacement)
 	}
+}
+
+func (graph *modelGraph) getRepeatedUpdates(study membership.StudyID) *repeatedUpdates {
+	if graph.repeated[study] == nil {
+		graph.repeated[study] = &repeatedUpdates{}
+	}
+	return graph.repeated[study]
 }
 
 // addReplacement continues the lineage of the new model, if the log has one.
@@ -195,7 +217,8 @@ func (node *modelNode) listSteps() (steps []LineageStep) {
 		last := len(steps) - 1
 		if last >= 0 && node.Kind == StepTrained && steps[last].Kind == StepTrained &&
 			node.Privacy == steps[last].Privacy && node.TermsDigest == steps[last].TermsDigest &&
-			maps.Equal(node.Configuration, steps[last].Configuration) {
+			maps.Equal(node.Configuration, steps[last].Configuration) &&
+			len(node.EarlierConfigurations)+len(steps[last].EarlierConfigurations) == 0 {
 			steps[last].Rounds = append(steps[last].Rounds, node.Rounds...)
 		} else {
 			steps = append(steps, node.LineageStep)

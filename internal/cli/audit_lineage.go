@@ -57,6 +57,10 @@ func writeLineageStep(table io.Writer, step *audit.LineageStep) {
 	if len(step.Configuration) > 0 {
 		fmt.Fprintf(table, "  configuration: %s\n", formatAssignments(step.Configuration))
 	}
+	for _, earlier := range step.EarlierConfigurations {
+		fmt.Fprintf(table, "  configuration of the updates from a repeated round: %s\n",
+			cmp.Or(formatAssignments(earlier), "-"))
+	}
 	fmt.Fprintln(table, "  hospital\tcontributions\tsamples\ttrainer\tdata version")
 	for _, contributor := range step.Contributors {
 		fmt.Fprintf(table, "  %s\t%d\t%d\t%.12s\t%q\n", contributor.Hospital, contributor.ContributionCount,
