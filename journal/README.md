@@ -233,6 +233,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [The lineage stated a configuration with which nobody had trained](bug-lineage-misstates-a-repeated-round.md) | |
 | [Double submissions cost honest workstations their credit](bug-double-submissions.md) | |
 | [The sum of the patients' steps was divided by the check-in's count](bug-patient-steps-are-divided-by-another-count.md) | |
 | [Scans of the log were free for light gateways, and declined answers were still sent](bug-uncharged-scans-and-declined-builds.md) | |
