@@ -25,7 +25,7 @@ const (
 // witnessClient follows no redirect, so that a witness cannot direct a request at the submitter's own network.
 var witnessClient = &http.Client{
 	Timeout:       witnessTimeout,
-	Transport:     &http.Transport{Proxy: transport.FindProxy, DisableKeepAlives: true},
+	Transport:     transport.NewProxyLoginRetrier(&http.Transport{DisableKeepAlives: true}),
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 

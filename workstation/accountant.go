@@ -47,6 +47,8 @@ type PrivacyBudget struct {
 	MaxEpsilon          float64 `json:"max_epsilon"`
 	Delta               float64 `json:"delta"`
 	RemainingRoundCount uint64  `json:"remaining_rounds"`
+	// StudyRoundCount counts the rounds that the ledger's budget and the terms leave the study, the task's included.
+	StudyRoundCount uint64 `json:"study_remaining_rounds,omitempty"`
 }
 
 // GetPrivacyBudget returns nil unless the round has the policy "differential". It includes the round after Mask.
@@ -56,14 +58,31 @@ func (task *Task) GetPrivacyBudget() *PrivacyBudget {
 		return nil
 	}
 	delta := task.opening.Settings.GetDelta()
+	remainingCount := budget.CountRemainingRounds()
+	if task.opening.IsBudgetExhausted() {
+		remainingCount = 0
+	}
 	return &PrivacyBudget{
 		Unit: string(budget.Unit), ClipNorm: task.opening.Settings.ClipNorm, Delta: delta,
 		TotalEpsilon:        differential.FormatEpsilon(total.Rho, delta),
 		TotalUnit:           string(total.Unit),
 		SpentEpsilon:        differential.FormatEpsilon(budget.SpentRho, delta),
 		MaxEpsilon:          differential.FormatEpsilon(budget.MaxRho, delta),
-		RemainingRoundCount: budget.CountRemainingRounds(),
+		RemainingRoundCount: remainingCount,
+		StudyRoundCount:     task.countStudyRounds(),
 	}
+}
+
+func (task *Task) countStudyRounds() uint64 {
+	opening := task.opening
+	if opening.IsBudgetExhausted() {
+		return 0
+	}
+	count := opening.Settings.GetBudget(opening.SpentRho).CountRemainingRounds()
+	if terms := opening.Terms; terms != nil && terms.RoundLimit != 0 {
+		count = min(count, terms.RoundLimit-min(terms.RoundLimit, opening.AppliedRoundCount))
+	}
+	return count
 }
 
 // ReportSpentBudget tells the ledger if CheckPrivacy refuses the round because the study's budget is spent at this

@@ -185,6 +185,18 @@ groups:
           summary: "Rounds that still fit the privacy budget: {{ $value }}."
           fix: Export the model, or run 'fedledger governance propose settings epsilon=TOTAL rounds=COUNT'.
 
+      # The metrics are those of 'fedledger workstation status --metrics'. The ledger knows neither max_epsilon nor a
+      # release that a quorum's restore has lost.
+      - alert: FedledgerWorkstationBudgetLow
+        expr: >-
+          fedledger_workstation_remaining_rounds <= 10
+          and fedledger_workstation_remaining_rounds < fedledger_workstation_study_rounds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rounds of study {{ $labels.study }} that still fit the budget at {{ $labels.instance }}: {{ $value }}."
+          fix: Run 'fedledger workstation status' there. Raise max_epsilon, or propose a larger budget.
+
       - alert: FedledgerStudyInvitation
         expr: fedledger_study_info{participation="invited", state!="ended"} == 1
         for: 10m
@@ -279,7 +291,7 @@ groups:
           fix: Run 'fedledger doctor'. The validator fetches the entries once a peer that has them is reachable.
 
       - alert: FedledgerDiskSpaceLow
-        expr: fedledger_disk_available_bytes < 10 * 2^30
+        expr: fedledger_disk_available_bytes < fedledger_disk_reserve_bytes
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -64,6 +64,10 @@ tests:
       - {series: 'fedledger_last_round_eligible_workstations{instance="dropouts"}', values: 2400x40}
       - {series: 'fedledger_disk_available_bytes{instance="healthy"}', values: 11000000000x40}
       - {series: 'fedledger_disk_available_bytes{instance="full"}', values: 9000000000x40}
+      - {series: 'fedledger_disk_available_bytes{instance="small-disk"}', values: 1900000000x40}
+      - {series: 'fedledger_disk_reserve_bytes{instance="healthy"}', values: 10737418240x40}
+      - {series: 'fedledger_disk_reserve_bytes{instance="full"}', values: 10737418240x40}
+      - {series: 'fedledger_disk_reserve_bytes{instance="small-disk"}', values: 1610612736x40}
       - {series: 'fedledger_task_failing{instance="healthy", task="spool"}', values: 0x24 1x15}
       - {series: 'fedledger_task_failing{instance="read-only", task="share_key_rotation"}', values: 1x40}
       - {series: 'fedledger_history_conflict{instance="healthy"}', values: 0x40}
@@ -200,11 +204,16 @@ tests:
       - {series: 'fedledger_study_remaining_rounds{study="paused"}', values: 11x20}
       - {series: 'fedledger_study_remaining_rounds{study="spent"}', values: 0x20}
       - {series: 'fedledger_study_lasting_drop{study="damaged"}', values: 1x20}
+      - {series: 'fedledger_workstation_remaining_rounds{study="own-limit"}', values: 3x20}
+      - {series: 'fedledger_workstation_study_rounds{study="own-limit"}', values: 50x20}
+      - {series: 'fedledger_workstation_remaining_rounds{study="ending"}', values: 3x20}
+      - {series: 'fedledger_workstation_study_rounds{study="ending"}', values: 3x20}
     promql_expr_test:
       - expr: count by (alertname, study) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="FedledgerStudyInvitation", study="new"}', value: 1}
+          - {labels: '{alertname="FedledgerWorkstationBudgetLow", study="own-limit"}', value: 1}
           - {labels: '{alertname="FedledgerStudyRoundsAborting", study="off"}', value: 1}
           - {labels: '{alertname="FedledgerStudyNoCredit", study="unserved"}', value: 1}
           - {labels: '{alertname="FedledgerStudyBudgetLow", study="spent"}', value: 1}

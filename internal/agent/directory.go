@@ -16,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/durable/textfile"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
+	"tavora.example/fedledger/internal/membership"
 )
 
 const configVersion = 1
@@ -65,6 +66,7 @@ func GetDefaultConfig() Config {
 
 func (configuration Config) validate() error {
 	_, _, addressErr := net.SplitHostPort(configuration.ValidatorAddress)
+	zoneErr := membership.CheckZone(configuration.ValidatorAddress)
 	switch {
 	case configuration.Version != configVersion:
 		return fmt.Errorf("version is %d, expected %d", configuration.Version, configVersion)
@@ -72,6 +74,8 @@ func (configuration Config) validate() error {
 		return errors.New("genesis_path is empty")
 	case configuration.ValidatorAddress != "" && addressErr != nil:
 		return fmt.Errorf("validator_address is %q, expected host:port", configuration.ValidatorAddress)
+	case zoneErr != nil:
+		return fmt.Errorf("validator_address: %w", zoneErr)
 	case configuration.MaxRunningTrainers < 1:
 		return fmt.Errorf("max_running_trainers is %d, expected at least 1", configuration.MaxRunningTrainers)
 	}

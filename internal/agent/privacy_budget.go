@@ -62,8 +62,18 @@ func (directory Directory) RefreshBudget(
 	latest := directory.GetStudyDirectory(study).loadTaskBudget()
 	if latest.Delta == budget.Delta && latest.SpentEpsilon >= budget.SpentEpsilon {
 		budget.MaxEpsilon, budget.RemainingRoundCount = latest.MaxEpsilon, latest.RemainingRoundCount
+		budget.StudyRoundCount = latest.StudyRoundCount
 	}
 	return &budget, nil
+}
+
+// FindTaskBudget returns the budget at the study's latest task, or nil if it has no noise or has ended.
+func (directory Directory) FindTaskBudget() *workstation.PrivacyBudget {
+	budget := directory.loadTaskBudget()
+	if state, _ := directory.LoadStudyState(); state == stateEnded || budget.Unit == "" {
+		return nil
+	}
+	return &budget
 }
 
 func (directory Directory) getTaskBudgetPath() string { return directory.joinPath("task-budget.json") }
@@ -80,7 +90,10 @@ func (directory Directory) loadTaskBudget() (budget workstation.PrivacyBudget) {
 // saveTaskBudget lets RefreshBudget state a limit that a vote or a quorum's restore has changed since the last charge.
 func (agent *agent) saveTaskBudget(source *workstation.Task) {
 	budget := source.GetPrivacyBudget()
-	if budget == nil || *budget == agent.Directory.loadTaskBudget() {
+	if budget == nil {
+		budget = &workstation.PrivacyBudget{} // A vote may have ended the policy.
+	}
+	if *budget == agent.Directory.loadTaskBudget() {
 		return
 	}
 	content, err := json.Marshal(budget)

@@ -40,6 +40,11 @@ func TestTrainingPausesOnceAnAbortedRoundHasSpentTheAgentsBudgets(t *testing.T) 
 			t.Fatalf("the result of round 2 is %+v, expected a release", result)
 		}
 		cluster.waitForLog(hospitalCount-1, "training is paused until a quorum approves")
+		// This agent has paid for only one of the two rounds.
+		budget, err := cluster.getDirectory(hospitalCount-1).RefreshBudget("default", nil)
+		if err != nil || budget.RemainingRoundCount != 0 {
+			t.Errorf("the budget of the paused study is %+v with error %v, expected no round", budget, err)
+		}
 	})
 }
 

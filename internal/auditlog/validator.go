@@ -1,6 +1,7 @@
 package auditlog
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -31,7 +32,7 @@ func ParseValidator(text string) (*EpochValidator, error) {
 	keyText, address, _ := strings.Cut(text, "@")
 	key, err := identity.ParsePublicKey(keyText)
 	if err == nil {
-		err = membership.ValidateAddress(address)
+		err = cmp.Or(membership.ValidateAddress(address), membership.CheckZone(address))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("validator is %q, expected KEY@HOST:PORT: %w", text, err)

@@ -8,7 +8,6 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
-	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 )
@@ -45,7 +44,7 @@ func newGatewayInitCommand() *cobra.Command {
 			return nil, err
 		}
 		standby := membership.Standby{Address: application.Address, LocalAddress: application.LocalAddress}
-		if err := config.CheckStandbyAddresses(standby); err != nil {
+		if err := standby.CheckDialedAddresses(); err != nil {
 			return nil, err
 		}
 		enrollment, err := founding.InitializeStandby(*directory, application)

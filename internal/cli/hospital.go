@@ -13,7 +13,6 @@ import (
 
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/operator"
-	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/keyfile"
@@ -66,7 +65,7 @@ func newHospitalInitCommand() *cobra.Command {
 				application.Workstations = append(application.Workstations, enrollment.GetWorkstation(application.Name))
 			}
 		}
-		if err := config.CheckDialedAddress(application.Address); err != nil {
+		if err := membership.CheckDialedAddress(application.Address); err != nil {
 			return nil, err
 		}
 		request, keptPaths, err := founding.InitializeHospital(*directory, application, *listenAddress)

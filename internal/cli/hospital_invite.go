@@ -13,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/invitation"
 	"tavora.example/fedledger/internal/cli/operator"
-	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
@@ -75,7 +74,7 @@ func addInvitationFlags(command *cobra.Command) invitationListener {
 		host, _, _ := net.SplitHostPort(hospital.Address)
 		_, port, _ := net.SplitHostPort(listener.Addr().String())
 		dialedAddress := cmp.Or(*address, net.JoinHostPort(host, port))
-		if err := config.CheckDialedAddress(dialedAddress); err != nil {
+		if err := membership.CheckDialedAddress(dialedAddress); err != nil {
 			return nil, invitation.Invitation{}, errors.Join(fmt.Errorf("--address: %w", err), listener.Close())
 		}
 		created, err := server.CreateInvitation(dialedAddress)

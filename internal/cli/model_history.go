@@ -91,6 +91,9 @@ func (source *modelSource) loadHistory(ctx context.Context, roundCount, afterRou
 		history.PrivacyBudget = budget
 		history.Uncharged = source.opening.Uncharged
 		history.BudgetSummary = history.Uncharged.DescribeBudget(*budget, source.opening.Settings.GetDelta())
+		if source.opening.IsBudgetPrepaid {
+			history.BudgetSummary += ". Training is paused, because the workstations' own budgets leave no round"
+		}
 	}
 	openRound := source.opening.Domain.Round
 	history.LedgerID = source.opening.Domain.Ledger

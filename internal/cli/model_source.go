@@ -63,37 +63,55 @@ func configureModelCommand(
 	command.MarkFlagsMutuallyExclusive("directory", "key-directory")
 	command.MarkFlagsMutuallyExclusive("directory", "genesis")
 	return configureReportCommand(command, func(arguments []string) (*report, error) {
-		sources, err := options.listSources()
-		if err != nil {
-			return nil, err
-		}
-		failures := make([]error, len(sources))
-		var requests sync.WaitGroup
-		for index, source := range sources {
-			defer source.Close()
-			source.studyName = *options.study
-			if options.validator == "" {
-				source.connectValidators = options.connectValidators
-			}
-			requests.Go(func() { failures[index] = source.fetchOpening(command.Context()) })
-		}
-		requests.Wait()
-		sources, err = selectCurrentSources(sources)
-		if err != nil {
-			return nil, err
-		}
-		for _, source := range sources {
-			cause := fmt.Errorf("--timeout of %v has passed", options.timeout)
-			ctx, cancel := context.WithTimeoutCause(command.Context(), options.timeout, cause)
-			result, err := read(ctx, source, arguments)
-			cancel()
-			if _, isLocal := errors.AsType[outputError](err); err == nil || isLocal {
-				return result, err
-			}
-			failures = append(failures, fmt.Errorf("%s: %w", source.name, err))
-		}
-		return nil, errors.Join(failures...)
+		waits, _ := flags.GetBool("wait") // It is false for a command without that flag.
+		return options.readAfterJoin(command.Context(), waits, func(timeout time.Duration) (*report, error) {
+			return options.readFromSources(command.Context(), timeout,
+				func(ctx context.Context, source *modelSource) (*report, error) { return read(ctx, source, arguments) })
+		})
 	})
+}
+
+func (options modelSourceFlags) newTimeoutError() error {
+	return fmt.Errorf("--timeout of %v has passed", options.timeout)
+}
+
+// readFromSources gives each validator timeout.
+func (options modelSourceFlags) readFromSources(
+	ctx context.Context, timeout time.Duration, read func(context.Context, *modelSource) (*report, error),
+) (*report, error) {
+	sources, err := options.listSources()
+	if err != nil {
+		return nil, err
+	}
+	failures := make([]error, len(sources))
+	var requests sync.WaitGroup
+	for index, source := range sources {
+		defer source.Close()
+		source.studyName = *options.study
+		if options.validator == "" {
+			source.connectValidators = options.connectValidators
+		}
+		requests.Go(func() { failures[index] = source.fetchOpening(ctx) })
+	}
+	requests.Wait()
+	sources, err = selectCurrentSources(sources)
+	if err != nil {
+		return nil, err
+	}
+	if len(sources) > 0 {
+		// A validator has admitted the reader, so another one's refusal is no reason to wait for a join.
+		failures = slices.DeleteFunc(failures, isNotJoined)
+	}
+	for _, source := range sources {
+		ctx, cancel := context.WithTimeoutCause(ctx, timeout, options.newTimeoutError())
+		result, err := read(ctx, source)
+		cancel()
+		if _, isLocal := errors.AsType[outputError](err); err == nil || isLocal {
+			return result, err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", source.name, err))
+	}
+	return nil, errors.Join(failures...)
 }
 
 // outputError is a failure that no other validator can remedy.

@@ -101,7 +101,10 @@ func acceptOnJoining(ctx context.Context, command *cobra.Command, client *operat
 	if privacy != "" {
 		fmt.Fprintf(command.ErrOrStderr(), "by joining, the hospital accepts privacy=%s\n", describePrivacy(privacy))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return warnOfRefusedPolicy(ctx, command, client)
 }
 
 func parseSettings(ctx context.Context, draft *proposalDraft, arguments []string) error {

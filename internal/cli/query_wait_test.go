@@ -17,7 +17,6 @@ import (
 	"tavora.example/fedledger/internal/cli/operator"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorynet"
 	"tavora.example/fedledger/internal/testing/querytest"
 	"tavora.example/fedledger/internal/transport"
@@ -119,7 +118,31 @@ func TestQueryResultWaitsForAPendingJoin(t *testing.T) {
 			"--wait"); err != nil {
 			t.Fatal(err)
 		}
-		knownissue.ExpectFailure(t, "'query result --wait' refuses a hospital whose join waits for the round's end",
-			func() error { return checkWait(2, "--wait=false") })
+		if err := checkWait(2, "--wait=false"); err != nil {
+			t.Error(err)
+		}
+		directory := layout.GetValidatorDirectory(3)
+		startedAt := time.Now()
+		err := executeCommand(t.Context(), directory, "query", "result", "ages", "--wait")
+		if !strings.Contains(fmt.Sprint(err), "not_joined") || time.Since(startedAt) > time.Second {
+			t.Errorf("error is %v after %v without a join, expected not_joined at once", err, time.Since(startedAt))
+		}
+	})
+}
+
+func TestModelCommandsNameAPendingJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout := startMemoryValidators(t)
+		createCountQuery(t, layout)
+		directory := layout.GetValidatorDirectory(0)
+		if err := executeCommand(t.Context(), directory, "study", "join", "ages"); err != nil {
+			t.Fatal(err)
+		}
+		for _, arguments := range [][]string{{"query", "result", "ages"}, {"model", "history", "--study=ages"}} {
+			err := executeCommand(t.Context(), directory, arguments...)
+			if expected := "takes effect at the end of round"; !strings.Contains(fmt.Sprint(err), expected) {
+				t.Errorf("%q gives error %v, expected %q", arguments, err, expected)
+			}
+		}
 	})
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/cli/founding"
 	"tavora.example/fedledger/internal/cli/invitation"
 	"tavora.example/fedledger/internal/cli/operator"
-	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/keyfile"
 	"tavora.example/fedledger/internal/membership"
@@ -37,7 +35,7 @@ func newGatewayInviteCommand() *cobra.Command {
 	) ([]governance.Action, int, error) {
 		offer := &invitation.StandbyOffer{Workstation: operator.NormalizeName(arguments[0]), Address: arguments[1]}
 		standby := membership.Standby{Address: offer.Address}
-		if err := cmp.Or(standby.ValidateAddresses(), config.CheckStandbyAddresses(standby)); err != nil {
+		if err := standby.CheckDialedAddresses(); err != nil {
 			return nil, 0, err
 		}
 		hospital, overview, err := fetchOwnHospital(ctx, client)

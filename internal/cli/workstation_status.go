@@ -47,6 +47,7 @@ func newWorkstationStatusCommand() *cobra.Command {
 			switch {
 			case printsMetrics:
 				writeAgentMetrics(output, failures)
+				writeBudgetMetrics(output, directory, names)
 				return nil
 			case isJSON:
 				return writeWorkstationRecords(output, directory, names, maxCount, failures)
@@ -58,7 +59,8 @@ func newWorkstationStatusCommand() *cobra.Command {
 	command.Flags().StringVar(&study, "study", "", "print only this study")
 	addWorkstationDirectoryFlag(command, &directory)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with the receipts")
-	command.Flags().BoolVar(&printsMetrics, "metrics", false, "print the failing tasks in the Prometheus text format")
+	command.Flags().BoolVar(&printsMetrics, "metrics", false,
+		"print the failing tasks and the privacy budgets in the Prometheus text format")
 	command.MarkFlagsMutuallyExclusive("json", "metrics")
 	command.Flags().Uint64Var(&maxCount, "last", 20, "print only this many of the latest rounds; 0 for all")
 	return command

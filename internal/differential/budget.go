@@ -90,8 +90,12 @@ func (uncharged Uncharged) DescribeBudget(budget Budget, delta float64) string {
 // DescribeEpsilon is Budget.Describe for converted values. No accountant knows whether another policy has released a
 // round, and no epsilon would bound that round.
 func DescribeEpsilon(spentEpsilon, maxEpsilon, delta float64, unit Unit, remainingRoundCount uint64) string {
-	return fmt.Sprintf("epsilon %g of %g is spent for each %s, at delta %g, not counting any round without noise; "+
-		"%d rounds remain", spentEpsilon, maxEpsilon, unit, delta, remainingRoundCount)
+	remainder := fmt.Sprint(remainingRoundCount, " rounds remain")
+	if remainingRoundCount == 1 {
+		remainder = "1 round remains"
+	}
+	return fmt.Sprintf("epsilon %g of %g is spent for each %s, at delta %g, not counting any round without noise; %s",
+		spentEpsilon, maxEpsilon, unit, delta, remainder)
 }
 
 // FormatEpsilon is ComputeEpsilon, rounded up to 3 decimal places.

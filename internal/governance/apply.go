@@ -28,6 +28,9 @@ func (executor *Executor) applyChange(
 	if !executor.isBeforeProtocol6 {
 		err = cmp.Or(change.checkPreconditions(members), change.CheckRollbackSettings(false),
 			executor.checkRetainedModels(change))
+		if change.Address != "" {
+			err = cmp.Or(err, membership.CheckDialedAddress(change.Address))
+		}
 	}
 	switch {
 	case err != nil:

@@ -199,6 +199,11 @@ func (executor *Executor) openDraft() {
 }
 
 func (executor *Executor) prepareOwnAction(hospital identity.HospitalIndex, action *Action) (*excerpt, error) {
+	if action.EnrollStandby != nil && !executor.isBeforeProtocol6 {
+		if err := action.EnrollStandby.Standby.CheckDialedAddresses(); err != nil {
+			return nil, err
+		}
+	}
 	executor.openDraft()
 	return executor.draft.prepareAction(executor.current.Hospitals[hospital].Name, action)
 }

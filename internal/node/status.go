@@ -68,6 +68,7 @@ func (node *Node) GetStatus() *protocol.Status {
 	}
 	status.Link = statistics.DescribeLink(node.Host.GetLinkRates(), state.Context, node.self)
 	status.IsKeyRejected = node.peers.IsKeyRejected(state.Committee)
+	status.HasDeparted = node.roleManager.departure.isDeparted
 	status.Privacy = string(state.Study.Settings.GetPrivacy())
 	status.PrivacyObstacle = state.Study.DescribePrivacyObstacle(status.Hospital)
 	status.PrivacyBudget = state.GetBudget()

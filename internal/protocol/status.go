@@ -40,6 +40,8 @@ type Status struct {
 	IsIsolated bool `json:"isolated,omitempty"`
 	// IsKeyRejected reports that the validators do not admit the process's key, as after its removal or replacement.
 	IsKeyRejected bool `json:"key_rejected,omitempty"`
+	// HasDeparted reports a validator that a quorum has removed or replaced.
+	HasDeparted bool `json:"departed,omitempty" cbor:",omitempty"`
 	// IsReady reports that the process has caught up, and is not isolated.
 	IsReady bool      `json:"ready"`
 	Time    time.Time `json:"time"`

@@ -86,8 +86,6 @@ func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io
 func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	transport := &http.Transport{
-		Proxy:                  getProxy,
-		OnProxyConnectResponse: checkProxyResponse,
 		// net/http detaches a dial from its request, which is useless for a connection that is never reused.
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 			return upgrader.connect(ctx, address)
@@ -108,7 +106,8 @@ func (upgrader *upgrader) RoundTrip(request *http.Request) (*http.Response, erro
 			upgrader.socket.Load().suspendReadTimeout()
 		},
 	}
-	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	request = request.WithContext(httptrace.WithClientTrace(ctx, trace))
+	response, err := NewProxyLoginRetrier(transport).RoundTrip(request)
 	if err != nil {
 		if socket := upgrader.socket.Load(); socket != nil {
 			_ = socket.Close()

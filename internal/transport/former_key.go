@@ -4,6 +4,7 @@ package transport
 // therefore passes the handshake, and gets the proof that ends its epoch in the refusal of its upgrade request.
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -58,6 +59,12 @@ type departureError struct{ proof []byte }
 
 func (*departureError) Error() string { return errKeyRejectedByServer.Error() }
 func (*departureError) Unwrap() error { return errKeyRejectedByServer }
+
+// IsDeparture reports whether err is a server's statement that the dialer's key is that of a former validator.
+func IsDeparture(err error) bool {
+	_, isDeparture := errors.AsType[*departureError](err)
+	return isDeparture
+}
 
 func readDepartureError(response *http.Response) error {
 	proof, _ := io.ReadAll(io.LimitReader(response.Body, maxDepartureProofBytes)) // A partial proof does not verify.

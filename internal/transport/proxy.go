@@ -31,7 +31,7 @@ func FindProxy(request *http.Request) (*url.URL, error) {
 	if placeholder, err := config.ProxyFunc()(request.URL); placeholder == nil {
 		return nil, err
 	}
-	proxyURL, err := parseProxyURL(value)
+	proxyURL, err := parseProxyURL(value, isLoginLiteral(request.Context()))
 	if err != nil {
 		return nil, fmt.Errorf("%w in %s: %w, expected http://[USER:PASSWORD@]HOST:PORT", ErrMalformedProxy, name, err)
 	}
@@ -39,7 +39,7 @@ func FindProxy(request *http.Request) (*url.URL, error) {
 }
 
 // parseProxyURL takes all before the last @ for the login, so that it may hold any character.
-func parseProxyURL(value string) (*url.URL, error) {
+func parseProxyURL(value string, isLiteral bool) (*url.URL, error) {
 	scheme, rest, hasScheme := strings.Cut(value, "://")
 	if !hasScheme || strings.ContainsAny(scheme, ":@") {
 		scheme, rest = "http", value
@@ -55,7 +55,10 @@ func parseProxyURL(value string) (*url.URL, error) {
 	proxyURL := &url.URL{Scheme: parsed.Scheme, Host: parsed.Host}
 	if loginEnd >= 0 {
 		user, password, _ := strings.Cut(rest[:loginEnd], ":")
-		proxyURL.User = url.UserPassword(decodeLoginPart(user), decodeLoginPart(password))
+		if !isLiteral {
+			user, password = decodeLoginPart(user), decodeLoginPart(password)
+		}
+		proxyURL.User = url.UserPassword(user, password)
 	}
 	return proxyURL, nil
 }

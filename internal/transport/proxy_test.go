@@ -72,11 +72,11 @@ func FuzzProxyLogin(f *testing.F) {
 	f.Add(`CLINIC\service`, "a/b#@%")
 	f.Fuzz(func(t *testing.T, user, password string) {
 		expected := url.UserPassword(user, password)
-		encoded, err := parseProxyURL("http://" + expected.String() + "@proxy:3128")
+		encoded, err := parseProxyURL("http://"+expected.String()+"@proxy:3128", false)
 		if err != nil || *encoded.User != *expected {
 			t.Errorf("the encoded login %q gives %v, %v", expected, encoded, err)
 		}
-		raw, err := parseProxyURL("http://" + user + ":" + password + "@proxy:3128")
+		raw, err := parseProxyURL("http://"+user+":"+password+"@proxy:3128", false)
 		if err != nil || raw.Host != "proxy:3128" {
 			t.Errorf("the raw login %q:%q gives %v, %v, expected proxy:3128", user, password, raw, err)
 		}

@@ -30,10 +30,12 @@ start_workstation north-ct
 edit_file north-mri/config.toml 's/^max_epsilon = .*/max_epsilon = 1.5/'
 start_workstation north-mri
 id=$(get_field id fedledger governance propose settings epsilon=2 rounds=1 --directory north)
-expect_output 'budget +epsilon 1 of 2 is spent .* 1 rounds remain' fedledger governance show "$id" --directory west
+expect_output 'budget +epsilon 1 of 2 is spent .* 1 round remains' fedledger governance show "$id" --directory west
 expect_output 'replaces +max_rho="0.030556595"' fedledger governance show "$id" --directory west
 approve_proposal "$id" "${voters[@]}"
 wait_until grep 'no contribution.*has accepted only max_rho=0.030556595' west-ct.log
 wait_until grep 'no contribution.*epsilon 1 of 1.5 is spent' north-mri.log
+expect_output 'fedledger_workstation_remaining_rounds\{study="default"\} 0' \
+  fedledger workstation status --directory north-mri --metrics
 wait_until has_spent 'refused .*max_rho=0.108.* has no room'
 expect_output 'privacy: epsilon 2 at delta' audit_log

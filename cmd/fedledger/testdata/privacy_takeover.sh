@@ -13,6 +13,8 @@ fedledger genesis install genesis.json --directory west-new --fingerprint "$fing
 start_validator west-new
 apply_change replace-key west-new/request.json
 wait_until_ready west-new
+enroll_again() { fedledger hospital enroll west.csv --directory west-new 2>&1; }
+expect_output 'warning: a new workstation refuses .*accept-privacy exact' enroll_again
 fedledger hospital accept-privacy exact --directory west-new --wait
 start_workstation west-ct
 wait_until has_reason west-ct 'refused .*hospital_key'
@@ -29,6 +31,7 @@ fedledger hospital invite west-mri --directory west-new --max-sample-count 1000 
 wait_until grep 'workstation join' invitation.txt
 fedledger workstation join "$(awk '/workstation join/ { print $4 }' invitation.txt)" --directory west-mri --name west-mri \
   --sample-count 100
+if grep warning invitation.txt; then false; fi
 fedledger validator status --directory west-new --wait-rounds 2
 start_workstation west-mri
 wait_until is_credited west-mri

@@ -68,7 +68,8 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 				"init' creates a new one."}}
 	}
 	dataDirectory := config.ResolvePath(directory, settings.DataDirectory)
-	findings := append(checkKeyPermissions(config.GetKeyDirectory(directory)), checkDisk(dataDirectory)...)
+	findings := append(checkKeyPermissions(config.GetKeyDirectory(directory)),
+		checkDisk(dataDirectory, founding.IsLightGateway(directory))...)
 	nodeConfig, err := validator.LoadNodeConfig(directory, settings)
 	if err == nil && nodeConfig.InitialModel != nil {
 		err = founding.CheckFirstModel(&nodeConfig.Genesis.Charter, nodeConfig.InitialModel)
@@ -86,10 +87,20 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 
 	findings = append(findings, checkHistory(directory))
 	local := queryLocalValidator(ctx, directory)
+	validators := auditlog.ListEpochValidators(local.hospitals)
+	if local.hospitals == nil {
+		validators = loadStoredValidators(directory, dataDirectory, nodeConfig.Genesis)
+	}
+	probes := probeHospitals(ctx, nodeConfig.Key, validators)
 	switch {
 	case local.status != nil && local.status.Conflict != "":
 		findings = append(findings, Finding{"process", SeverityFailure, "it has halted: " + local.status.Conflict,
 			"Follow 'Two certified histories' in docs/recovery.md, which ends with a restart."})
+	case hasDeparted(local, probes):
+		if local.status != nil {
+			findings = append(findings, checkTasks(local.status.FailingTasks)...)
+		}
+		return append(findings, newDepartureFinding())
 	case local.isMember:
 		findings = append(findings, checkLocalMember(directory, local))
 	case founding.IsStandbyDirectory(directory):
@@ -110,11 +121,6 @@ func RunChecks(ctx context.Context, directory string) []Finding {
 		findings = append(findings, checkStudies(local.studies)...)
 		findings = append(findings, checkLinkRate(local.status, local.hospitals)...)
 	}
-	validators := auditlog.ListEpochValidators(local.hospitals)
-	if local.hospitals == nil {
-		validators = loadStoredValidators(directory, dataDirectory, nodeConfig.Genesis)
-	}
-	probes := probeHospitals(ctx, nodeConfig.Key, validators)
 	_, verifier, err := founding.LoadTrust(directory)
 	if err == nil { // checkHistory has reported the error.
 		findings = append(findings, checkFingerprints(verifier, probes)...)

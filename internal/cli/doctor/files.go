@@ -12,12 +12,6 @@ import (
 	"tavora.example/fedledger/internal/validator/dashboard"
 )
 
-const (
-	minAvailableBytes = dashboard.MinAvailableBytes
-	// The audit log grows by about 1.4 GB a month at 2,400 workstations.
-	lowAvailableBytes = 10 << 30
-)
-
 // checkKeyPermissions requires that only their owner can use keyDirectory and its files.
 func checkKeyPermissions(keyDirectory string) (findings []Finding) {
 	const check = "key permissions"
@@ -46,7 +40,7 @@ func checkKeyPermissions(keyDirectory string) (findings []Finding) {
 }
 
 // checkDisk examines dataDirectory, or its nearest parent if the validator has not created it yet.
-func checkDisk(dataDirectory string) []Finding {
+func checkDisk(dataDirectory string, isLightGateway bool) []Finding {
 	directory := dataDirectory
 	for directory != filepath.Dir(directory) {
 		if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
@@ -54,12 +48,13 @@ func checkDisk(dataDirectory string) []Finding {
 		}
 		directory = filepath.Dir(directory)
 	}
-	availableBytes, _, spaceErr := store.MeasureSpace(directory)
+	availableBytes, totalBytes, spaceErr := store.MeasureSpace(directory)
 	duration, writeErr := timeSyncedWrite(directory)
 	if spaceErr != nil {
 		return []Finding{gradeWrite(directory, 0, spaceErr)}
 	}
-	return []Finding{gradeSpace(directory, availableBytes), gradeWrite(directory, duration, writeErr)}
+	reserveBytes := dashboard.ComputeDiskReserve(totalBytes, isLightGateway)
+	return []Finding{gradeSpace(directory, availableBytes, reserveBytes), gradeWrite(directory, duration, writeErr)}
 }
 
 func timeSyncedWrite(directory string) (time.Duration, error) {
@@ -73,14 +68,14 @@ func timeSyncedWrite(directory string) (time.Duration, error) {
 	return time.Since(startedAt), errors.Join(err, file.Close(), os.Remove(file.Name()))
 }
 
-func gradeSpace(directory string, availableBytes uint64) Finding {
+func gradeSpace(directory string, availableBytes, reserveBytes uint64) Finding {
 	finding := newSuccess("disk space", "%.1f GiB available in %s", float64(availableBytes)/(1<<30), directory)
-	if availableBytes < lowAvailableBytes {
+	if availableBytes < reserveBytes {
 		finding.Severity = SeverityWarning
-		finding.Fix = fmt.Sprintf("Make at least %d GiB available, or stop the validator and move data_directory to "+
-			"a larger disk.", lowAvailableBytes>>30)
+		finding.Fix = fmt.Sprintf("Make at least %.1f GiB available, or stop the process and move data_directory to "+
+			"a larger disk.", float64(reserveBytes)/(1<<30))
 	}
-	if availableBytes < minAvailableBytes {
+	if availableBytes < dashboard.MinAvailableBytes {
 		finding.Severity = SeverityFailure
 	}
 	return finding

@@ -1,9 +1,11 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
 
@@ -24,14 +26,20 @@ func checkLostModel(probes []probe) []Finding {
 func checkLostArtifact(probes []probe, name string, isMissing func(*protocol.Status) bool, remedy string) []Finding {
 	missingCount := 0
 	var claimants []string
+	study := membership.FoundingStudyName
 	for _, probe := range probes {
 		switch {
 		case probe.err != nil || !probe.status.IsReady:
 		case isMissing(probe.status):
 			missingCount++
+			study = cmp.Or(probe.status.Study, study)
 		default:
 			claimants = append(claimants, probe.hospital.Hospital)
 		}
+	}
+	if study != membership.FoundingStudyName {
+		name += fmt.Sprintf(" of study %q", study)
+		remedy += fmt.Sprintf(" Give each of those commands --study %s.", study)
 	}
 	quorum := identity.GetQuorum(len(probes))
 	switch {

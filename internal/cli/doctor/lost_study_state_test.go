@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // Only a pause of the round's own study ends that round, and 'governance propose pause' selects study 0 by default.
@@ -23,9 +22,9 @@ func TestFindingOfALostOptimizerStateNamesItsStudy(t *testing.T) {
 		}
 		return nil
 	}
-	if err := checkFinding(""); err != nil {
-		t.Fatal(err)
+	for _, study := range []string{"", "lung"} {
+		if err := checkFinding(study); err != nil {
+			t.Error(err)
+		}
 	}
-	knownissue.ExpectFailure(t, "doctor does not name the study whose round needs a pause",
-		func() error { return checkFinding("lung") })
 }

@@ -29,7 +29,7 @@ func getProxyFix(err error) string {
 	switch {
 	case refusal.StatusCode == http.StatusProxyAuthRequired:
 		return "The proxy requires a login. Set HTTPS_PROXY=http://USER:PASSWORD@" + refusal.ProxyAddress +
-			" for Basic authentication, with each % of the login as %25, or have this machine exempted."
+			" for Basic authentication, or have this machine exempted."
 	case refusal.StatusCode >= http.StatusInternalServerError:
 		return "The proxy cannot resolve or reach that address. Allow the proxy's outgoing TCP to it, and ask " +
 			"that hospital whether its validator runs and admits the proxy's address."

@@ -62,7 +62,7 @@ func ParseText(text string) (Invitation, error) {
 		return Invitation{}, errors.New("invalid invitation, expected CODE@HOST:PORT with a code of 52 characters " +
 			"(A to Z, 2 to 7), as 'fedledger hospital invite' prints it")
 	}
-	if err := membership.ValidateAddress(address); err != nil {
+	if err := membership.CheckDialedAddress(address); err != nil {
 		return Invitation{}, fmt.Errorf("invalid invitation: %w", err)
 	}
 	keySizeBytes := copy(invitation.serverKey[:], code)

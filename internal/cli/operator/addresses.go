@@ -11,7 +11,7 @@ import (
 // checkAddresses refuses an action that would put an unreachable address on the ledger.
 func (client *Client) checkAddresses(ctx context.Context, action *governance.Action) error {
 	if action.EnrollStandby != nil {
-		return config.CheckStandbyAddresses(action.EnrollStandby.Standby)
+		return action.EnrollStandby.Standby.CheckDialedAddresses()
 	}
 	if action.Propose == nil || action.Propose.Change.Address == "" {
 		return nil

@@ -57,7 +57,7 @@ func Compute(definition *query.Definition, file []byte, suppressesSmallCells boo
 	answer.Note = answer.describe()
 	answer.Tables = totals.computeTables(protection(answer.MinCellSize), true)
 	if answer.MinCellSize > 0 {
-		deriveMargins(answer.Tables)
+		deriveMargins(answer.Tables, answer.MinCellSize)
 	}
 	if definition.IsDifferential {
 		totals.simulateIntervals(answer.Tables)

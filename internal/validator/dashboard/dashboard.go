@@ -142,6 +142,9 @@ func (handler *handler) serveReadiness(writer http.ResponseWriter, request *http
 		if err := CheckReadiness(inspection.Status); err != nil {
 			return newTextResponse(http.StatusServiceUnavailable, "%v", err)
 		}
+		if count := inspection.Status.MissingEntryCount; count > 0 {
+			return newTextResponse(http.StatusOK, "ready for workstations, but still fetching %d log entries", count)
+		}
 		return newTextResponse(http.StatusOK, "ready")
 	})
 }

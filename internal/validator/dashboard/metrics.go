@@ -93,6 +93,8 @@ func (collector collector) Collect(metrics chan<- prometheus.Metric) {
 		sink.addGauge("disk_available_bytes", "Free space of the data directory's file system.",
 			float64(collector.availableDiskBytes))
 		sink.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(collector.totalDiskBytes))
+		sink.addGauge("disk_reserve_bytes", "The free space below which it is low.",
+			float64(ComputeDiskReserve(collector.totalDiskBytes, collector.Status.IsLightGateway)))
 	}
 }
 

@@ -3,10 +3,20 @@ package dashboard
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"tavora.example/fedledger/internal/protocol"
 )
+
+func TestReadinessNamesAnIncompleteLog(t *testing.T) {
+	ledger := newTestLedger(t, 4)
+	ledger.status.MissingEntryCount = 7
+	code, body := ledger.sendRequest(t, http.MethodGet, "", "/readyz")
+	if expected := "fetching 7 log entries"; code != http.StatusOK || !strings.Contains(body, expected) {
+		t.Errorf("/readyz = %d %q, expected 200 with %q", code, body, expected)
+	}
+}
 
 func TestProbeHandlerServesOnlyHealthChecks(t *testing.T) {
 	ledger := newTestLedger(t, 4)

@@ -13,6 +13,16 @@ import (
 // parameters.
 const MinAvailableBytes = 1 << 30
 
+// ComputeDiskReserve returns the free space below which doctor and the alert warn. A validator's log grows by about
+// 1.4 GB a month at 2,400 workstations, so a large disk gives it an early warning. A light gateway stores no log.
+func ComputeDiskReserve(totalBytes uint64, isLightGateway bool) uint64 {
+	const minReserveBytes, maxReserveBytes = 3 * MinAvailableBytes / 2, 10 << 30
+	if isLightGateway {
+		return minReserveBytes
+	}
+	return min(max(totalBytes/10, minReserveBytes), maxReserveBytes)
+}
+
 func (notices *noticeList) addReadiness(observed *observation) {
 	status := observed.Status
 	isOtherConnected := func(peer protocol.PeerHealth) bool {
@@ -22,7 +32,7 @@ func (notices *noticeList) addReadiness(observed *observation) {
 	case err == nil:
 	case status.Conflict != "":
 		notices.addNotice(severityCritical, "Halted", "%v.", err)
-	case status.Hospital == "" || errors.Is(err, errKeyRejected):
+	case status.Hospital == "" || status.HasDeparted || errors.Is(err, errKeyRejected):
 		notices.addNotice(severityCritical, "Not a member", "%v.", err)
 	case !slices.ContainsFunc(status.Peers, isOtherConnected):
 		notices.addNotice(severityCritical, "Not connected",

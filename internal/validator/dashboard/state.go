@@ -123,6 +123,9 @@ var (
 	ErrBlockMissing      = errors.New("no peer has supplied the certified blocks")
 )
 
+// ErrDeparted is the result of CheckReadiness for a former validator.
+var ErrDeparted = errors.New("a quorum has removed this validator or replaced its key")
+
 // errKeyRejected is the result of CheckReadiness for a process that is not, or no longer, part of the consortium.
 var errKeyRejected = errors.New("the validators do not admit this process's key: it is removed, replaced or not yet " +
 	"added")
@@ -132,6 +135,8 @@ func CheckReadiness(status *protocol.Status) error {
 	switch count := countConnected(status); {
 	case status.Conflict != "":
 		return fmt.Errorf("the ledger has two certified histories, so the validator has halted: %s", status.Conflict)
+	case status.HasDeparted:
+		return ErrDeparted
 	case status.Hospital == "":
 		return fmt.Errorf("the validator's key is not in the committee of epoch %d", status.Epoch)
 	case status.IsKeyRejected && !status.IsReady:
