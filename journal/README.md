@@ -233,6 +233,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [`workstation status` counted a round that the paused study did not have, and no alert knew `max_epsilon`](bug-workstation-budget-was-misreported.md) | |
+| [A total was suppressed although another table bounded it closely](bug-total-beside-a-sparse-table-was-suppressed.md) | |
+| [`query result --wait` told a hospital that had just joined that it had not](bug-query-wait-refused-a-pending-join.md) | |
+| [A proxy password with `%` before two hexadecimal digits was misread](bug-proxy-login-with-a-percent-sign.md) | |
+| [The ledger accepted addresses that nobody can dial, and the commands link-local ones](bug-ledger-accepted-unusable-addresses.md) | |
+| [`hospital invite` enrolled workstations that would refuse every round, without a word](bug-invitation-hid-a-refused-policy.md) | |
+| [`doctor` advised a departed validator to apply, and warned of a disk of the documented size](bug-doctor-gave-wrong-advice.md) | |
 | [The lineage stated a configuration with which nobody had trained](bug-lineage-misstates-a-repeated-round.md) | |
 | [Double submissions cost honest workstations their credit](bug-double-submissions.md) | |
 | [The sum of the patients' steps was divided by the check-in's count](bug-patient-steps-are-divided-by-another-count.md) | |
