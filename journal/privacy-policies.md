@@ -21,7 +21,7 @@ which of `privacy` and `noise_ratio` a proposal may name, so package `governance
 | When does an approval accept? | When its proposal is applied | At once: approving `cohort` would make the hospital refuse the current `exact`, and approving a failed `exact` would accept a later one |
 | What stops a replay? | A sequence from the operator's clock, which `trust.json` pins | A counter on the ledger: votes that are still open or were withdrawn would share a value |
 | Which key signs? | The one in the genesis file, until `hospital_key` confirms another | The one in the opening: a quorum could vote `replace-key` and accept for the hospital |
-| Do refusals lower the survivor minimum? | Never | Like revocations: members refuse by doing nothing. With 9 of 12 hospitals of 40 refusing, the minimum would fall from 110 to 30 |
+| Do refusals lower the survivor minimum? | Never, [until protocol 6](bug-refusals-abort-every-round.md) | Like revocations: members refuse by doing nothing. With 9 of 12 hospitals of 40 refusing, the minimum would fall from 110 to 30 |
 
 The ledger stores no record until the policy first changes. It then gives each hospital an unsigned one with the previous policy.
 

@@ -100,7 +100,8 @@ type Directory struct {
 	hospitalIndexes []int // by workstation ID; -1 if the workstation cannot take part
 	eligibleCounts  []int // by hospital index
 	// activeCounts is eligibleCounts with the workstations of the hospitals that refuse the privacy policy.
-	activeCounts []int
+	activeCounts       []int
+	areRefusalsCounted bool
 }
 
 // NewDirectory indexes membership.

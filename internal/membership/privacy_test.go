@@ -6,22 +6,33 @@ import (
 	"testing"
 )
 
-func TestRefusalsDoNotLowerTheSurvivorMinimum(t *testing.T) {
-	members := Membership{Study: Study{Settings: GetDefaultSettings(PrivacyExact)}}
-	for index := range 12 {
-		name := fmt.Sprint("hospital-", index)
-		members.Hospitals = append(members.Hospitals, Hospital{Name: name, Quota: 40, IsMember: index >= 4})
-		members.Workstations = append(members.Workstations, slices.Repeat([]Workstation{{Hospital: name}}, 40)...)
-	}
-	expected := NewDirectory(&members).ComputeMinSurvivorCount()
-	for _, hospital := range members.Hospitals[3:] {
-		refusal := Acceptance{Policy: Policy{Privacy: PrivacyUndecided}}
-		members.Acceptances = members.Acceptances.Insert(hospital.Name, refusal)
-	}
-	directory := NewDirectory(&members)
-	eligibleCount := SumWithoutLargest(directory.GetEligibleCounts(), 0)
-	if actual := directory.ComputeMinSurvivorCount(); actual != expected || eligibleCount != 120 {
-		t.Errorf("the minimum is %d of %d eligible workstations, expected %d of 120", actual, eligibleCount, expected)
+// Any f hospitals may be faulty, and can revoke their workstations as freely as they can refuse.
+func TestRefusalsLowerTheSurvivorMinimumOnlyAsRevocationsDo(t *testing.T) {
+	const hospitalCount, hospitalSize = 12, 40
+	for absentCount, expected := range map[int]int{0: 110, 1: 110, 2: 100, 9: 30} {
+		refusing := Membership{Study: Study{Settings: GetDefaultSettings(PrivacyExact)}}
+		for index := range hospitalCount {
+			name := fmt.Sprint("hospital-", index)
+			hospital := Hospital{Name: name, Quota: hospitalSize, IsMember: index >= 4}
+			refusing.Hospitals = append(refusing.Hospitals, hospital)
+			refusing.Workstations = append(refusing.Workstations,
+				slices.Repeat([]Workstation{{Hospital: name}}, hospitalSize)...)
+		}
+		revoking := refusing
+		revoking.Workstations = slices.Clone(refusing.Workstations)
+		for id := (hospitalCount - absentCount) * hospitalSize; id < len(revoking.Workstations); id++ {
+			revoking.Workstations[id].IsRevoked = true
+			refusal := Acceptance{Policy: Policy{Privacy: PrivacyUndecided}}
+			refusing.Acceptances = refusing.Acceptances.Insert(revoking.Workstations[id].Hospital, refusal)
+		}
+		actual := [3]int{
+			NewDirectory(&refusing).ComputeMinSurvivorCount(), NewDirectory(&revoking).ComputeMinSurvivorCount(),
+			NewDirectory(&refusing).WithCountedRefusals().ComputeMinSurvivorCount(),
+		}
+		if actual != [3]int{expected, expected, 110} {
+			t.Errorf("absentCount=%d: s is %v for refusals, revocations and protocol 5, expected %d, %d and 110",
+				absentCount, actual, expected, expected)
+		}
 	}
 }
 

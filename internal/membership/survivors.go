@@ -11,11 +11,9 @@ const MinSurvivorCount = 2
 // ComputeMinSurvivorCount returns how many workstations must be credited, outside the f hospitals with the most
 // credits, for a round to be unmasked. In a study with terms, f stands for its collusion limit.
 //
-// A hospital needs no vote to revoke its workstations or to be convicted. Each sum below is therefore the largest that
-// any f hospitals would give with their revoked and suspended workstations, up to the quota that a quorum has set.
-// Restoring more than f would let ordinary replacements raise the minimum above the enrollment.
-//
-// A refusal of the privacy policy lowers nothing, because any number of members refuse without acting.
+// A hospital needs no vote to revoke its workstations, to refuse the privacy policy or to be convicted. Each sum below
+// is therefore the largest that any f hospitals would give with all their workstations, up to the quota that a quorum
+// has set. Restoring more than f would let ordinary replacements raise the minimum above the enrollment.
 func (directory *Directory) ComputeMinSurvivorCount() int {
 	members := directory.membership
 	nameCounts := map[string]int{}
@@ -29,11 +27,23 @@ func (directory *Directory) ComputeMinSurvivorCount() int {
 	for _, hospital := range members.ListParticipants() {
 		maxCounts[hospital.Name] = min(nameCounts[hospital.Name], hospital.Quota)
 	}
-	restoredCounts := make([]int, len(directory.activeCounts))
+	counts := directory.eligibleCounts
+	if directory.areRefusalsCounted {
+		counts = directory.activeCounts
+	}
+	restoredCounts := make([]int, len(counts))
 	for index, hospital := range members.Hospitals {
 		restoredCounts[index] = max(directory.activeCounts[index], maxCounts[hospital.Name])
 	}
-	return members.Settings.ComputeMinSurvivorCount(members.GetCollusionLimit(), directory.activeCounts, restoredCounts)
+	return members.Settings.ComputeMinSurvivorCount(members.GetCollusionLimit(), counts, restoredCounts)
+}
+
+// WithCountedRefusals returns a directory with the minimum of protocol 5, which counted any number of hospitals that
+// refuse the privacy policy.
+func (directory *Directory) WithCountedRefusals() *Directory {
+	earlier := *directory
+	earlier.areRefusalsCounted = true
+	return &earlier
 }
 
 // HasEnoughWorkstations is false if a round must abort even if every eligible workstation takes part.

@@ -8,6 +8,7 @@ import (
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/escrow"
@@ -25,6 +26,14 @@ func (snapshot *Snapshot) IsBeforeProtocol5() bool { return snapshot.Version < 5
 
 // IsBeforeProtocol6 selects the earlier form of each rule that protocol 6 has changed.
 func (snapshot *Snapshot) IsBeforeProtocol6() bool { return snapshot.Version < 6 }
+
+// newDirectory returns that of members with the survivor minimum of the snapshot's protocol.
+func (snapshot *Snapshot) newDirectory(members *membership.Membership) *membership.Directory {
+	if snapshot.IsBeforeProtocol6() {
+		return membership.NewDirectory(members).WithCountedRefusals()
+	}
+	return membership.NewDirectory(members)
+}
 
 // getMaxUnloggedBytes has no limit in the protocols that logged no snapshot's size.
 func (snapshot *Snapshot) getMaxUnloggedBytes() int {

@@ -148,7 +148,7 @@ func newState(snapshot *Snapshot) (state *State, entry []byte) {
 			Membership:       members,
 			Study:            &members.Study,
 			StudyState:       view.StudyState,
-			Directory:        membership.NewDirectory(members),
+			Directory:        snapshot.newDirectory(members),
 			Layout:           opening.GetLayout(),
 			Scheme:           opening.GetScheme(),
 			OpeningBytes:     wire.Encode(opening),

@@ -55,3 +55,22 @@ func TestSuspendedHospitalsDoNotReduceTheFaultLimitOfTheAbortRule(t *testing.T) 
 		}
 	}
 }
+
+// Only the 3 validators' hospitals that have voted for a policy accept it at first.
+func TestHospitalsThatRefuseThePolicyAbortNoRoundFromProtocol6On(t *testing.T) {
+	for version, expected := range map[int]bool{5: false, round.SnapshotVersion: true} {
+		members := *newSizedFixture(slices.Repeat([]int{40}, 12)).Membership
+		members.Hospitals = slices.Clone(members.Hospitals)
+		for index := 3; index < len(members.Hospitals); index++ {
+			members.Hospitals[index].IsMember = index > 3
+			refusal := membership.Acceptance{Policy: membership.Policy{Privacy: membership.PrivacyUndecided}}
+			members.Acceptances = members.Acceptances.Insert(members.Hospitals[index].Name, refusal)
+		}
+		snapshot, _ := round.NewGenesisSnapshot(&membership.Genesis{Charter: membership.Charter{Membership: members}})
+		snapshot.Version = version
+		if state, _ := round.Open(snapshot); state.HasEnoughWorkstations() != expected {
+			t.Errorf("version=%d: HasEnoughWorkstations is %t with s=%d, expected %t",
+				version, !expected, state.Directory.ComputeMinSurvivorCount(), expected)
+		}
+	}
+}

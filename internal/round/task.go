@@ -78,7 +78,7 @@ func (state *State) updateTask(view StudyView, isUsedUp, isHalted bool) {
 	ledger := state.Domain.Ledger
 	task := view.Task
 	members := view.Membership
-	canTrain := membership.NewDirectory(members).HasEnoughWorkstations() &&
+	canTrain := state.Snapshot.newDirectory(members).HasEnoughWorkstations() &&
 		(view.JoinDue == DueTime{} || len(members.ListUndecidedParticipants()) == 0)
 	if !canTrain {
 		view.Task = Task{}

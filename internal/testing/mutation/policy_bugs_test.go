@@ -39,9 +39,9 @@ var policyBugs = []bug{{
 	original: "policy == other", replacement: "policy.Privacy == other.Privacy",
 	detectors: []string{"governance.TestQuorumAcceptsAWeakerPolicyOnlyForItself"},
 }, {
-	name: "policy: refusals lower the survivor minimum", file: "membership/survivors.go",
-	original: "directory.activeCounts, restoredCounts)", replacement: "directory.eligibleCounts, restoredCounts)",
-	detectors: []string{"membership.TestRefusalsDoNotLowerTheSurvivorMinimum"},
+	name: "policy: f refusals lower the survivor minimum", file: "membership/survivors.go",
+	original: "counts, restoredCounts)", replacement: "counts, counts)",
+	detectors: []string{"membership.TestRefusalsLowerTheSurvivorMinimumOnlyAsRevocationsDo"},
 }, {
 	name: "policy: an acceptance needs no signature", file: "client/submission/acceptance.go",
 	original: "if isValid && isKnownKey", replacement: "if isKnownKey",
