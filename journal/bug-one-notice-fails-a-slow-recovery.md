@@ -10,8 +10,15 @@
   In a run whose links stayed slow, it was still in recovery after 45 minutes. No connection through that run's proxy carried a whole sum, for a reason that was not found.
 - **Cost.** Beyond the fault limit, validators that announce sums and withhold them can delay the failure of a round from 54 minutes to 3.6 hours. An approved pause still ends it after 54.
 
-**Open.** One notice still fails a round whose repairs outlast one timeout, or whose sums outlast four (`TestOneFailureNoticeDoesNotFailARoundAfterFourTimeouts`, expected to fail).
+## A recovery that advances
 
-No rule can remove that limit and still end a round that has lost data. Only one honest validator may have evidence of the loss, so a single notice must suffice in the end.
-Until the bytes arrive, the others see the same messages whether that notice is true and f liars withhold their data, or it is false and f honest validators are slow.
-Whatever time ends the first case thus ends the second. Clearing the evidence after a repair does not help, because the repair is as slow as the sums, and a liar can send the same notice.
+One notice still failed a round whose repairs outlasted one timeout, or whose sums outlasted four. We had argued that no rule could do better:
+until the bytes arrive, the others see the same messages whether the notice is true and f liars withhold their data, or it is false and f honest validators are slow.
+That holds only for links of unbounded slowness. A slow link delivers some bytes, and k of k+f announcers are honest.
+
+- **Fix.** With at most f notices, a validator does not join while it has fewer than k sums of k+f that are still announced. That wait needs no bound.
+  Nor does it join while any validator's heartbeat states that requested bytes have arrived or work has ended in the last minute. Liars can state that too, so it ends after four timeouts plus the transfers at 50 kbit/s.
+  The statement reuses `IsBusy`, and only from the second minute of a recovery, so an ordinary round sends the same messages.
+- **Tests.** `TestOneFailureNoticeDoesNotFailARoundAfterFourTimeouts` was an expected failure. `TestOneFailureNoticeDoesNotFailARoundDuringASlowRepair` failed after 12 minutes, and now publishes after 70.
+  `TestFalseProgressDelaysTheFailureOfARoundForABoundedTime` covers the bound. All run in virtual time. The trial on real processes was not repeated.
+- **Cost.** Beyond the fault limit, a liar that states progress delays the failure of a lost round. At full size that is 20 days in place of 3.6 hours, by calculation. An approved pause still ends it after 54 minutes, and crashed or wiped validators state no progress.

@@ -39,7 +39,7 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 	}
 	status.IsDue = roles.timer.IsDue()
 	status.Remaining = roles.timer.GetRemaining()
-	status.IsBusy = roles.gateway != nil && roles.gateway.IsBusy()
+	status.IsBusy = roles.gateway != nil && roles.gateway.IsBusy() || roles.timer.IsRecoveryAdvancing()
 	return status
 }
 

@@ -212,7 +212,7 @@ func (manager *roleManager) updateRoles(getOwnStatus func() peers.Status) {
 		}
 	} else {
 		roles.timer.UpdateDeadline(true)
-		roles.timer.UpdateFailureNotice(roles.aggregator.HasEvidenceOfLoss, roles.aggregator.HasEnoughAnnouncedSums)
+		roles.timer.UpdateFailureNotice(roles.aggregator)
 	}
 	roles.aggregator.Update()
 	if roles.phase == protocol.PhaseSubmit && !roles.gateway.IsBusy() {

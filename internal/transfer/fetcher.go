@@ -314,3 +314,10 @@ func (fetcher *Fetcher) IsReceiving(id any) bool {
 		return outstanding.countLiveBytes() > 0
 	})
 }
+
+// HasReceivedSince reports whether bytes of an outstanding answer have arrived after since.
+func (fetcher *Fetcher) HasReceivedSince(since time.Time) bool {
+	return slices.ContainsFunc(fetcher.fetches, func(work *fetch) bool {
+		return slices.ContainsFunc(work.requests, func(other *request) bool { return other.receivedAt.After(since) })
+	})
+}

@@ -41,6 +41,7 @@ type Status struct {
 	// IsDue states that the deadlines of a quorum for Phase have passed, or that nobody is missing.
 	IsDue bool
 	// IsBusy announces that the sender's gateway has a live submission, or a group or batch that is not finalized.
+	// In the recovery phase, it announces that the sender still receives data or computes.
 	IsBusy bool
 	// IsOutOfService states that the sender has not caught up, or that no quorum hears it. Unless it is busy, notices
 	// treat it as silent.

@@ -4,6 +4,7 @@ package repair
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -81,6 +82,11 @@ func (fetcher *Fetcher) Update(batches []*round.Batch) {
 		}
 	}
 	fetcher.requests.Update(items...)
+}
+
+// HasReceivedSince is that of transfer.Fetcher.
+func (fetcher *Fetcher) HasReceivedSince(since time.Time) bool {
+	return fetcher.requests.HasReceivedSince(since)
 }
 
 func (fetcher *Fetcher) newCollection(batch *round.Batch) *collection {

@@ -70,6 +70,8 @@ type Aggregator struct {
 	// announcements is by validator index. unannouncedAt is the last time at which fewer than k+f covered all batches.
 	announcements []protocol.ShardSumDigest
 	unannouncedAt time.Time
+	// announcedAt holds the time of each validator's last announcement or repetition.
+	announcedAt []time.Time
 	// block is nil while no columns are needed.
 	block *block
 	// readyAt is when the quota's columns and the secrets were known, and idleAt when its masks were too, or zero.
@@ -122,6 +124,7 @@ func New(config Config) *Aggregator {
 		stripes:       newStripes(config.State.Layout, countStripes(config.State)),
 		isFalseSource: map[identity.PublicKey]bool{},
 		announcements: make([]protocol.ShardSumDigest, validatorCount),
+		announcedAt:   make([]time.Time, validatorCount),
 		getDecoder: sync.OnceValue(func() *dispersal.SumDecoder {
 			return config.State.Layout.NewSumDecoder(secret)
 		}),

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"slices"
+	"time"
 
 	"tavora.example/fedledger/internal/round"
 )
@@ -22,4 +23,31 @@ func (aggregator *Aggregator) HasEvidenceOfLoss() bool {
 	return slices.ContainsFunc(aggregator.State.Heads, func(batch *round.Batch) bool {
 		return batch.IsSignedBy(aggregator.Self) && !aggregator.Custodian.IsHeld(batch.Digest)
 	})
+}
+
+// IsAwaitingHonestSum reports that fewer than k shard sums have arrived, although k+f validators keep announcing
+// theirs. k of those are honest, so a sum is only late, however long it takes.
+func (aggregator *Aggregator) IsAwaitingHonestSum() bool {
+	current := aggregator.getOpenBlock()
+	if current == nil {
+		return false
+	}
+	// A validator that has crashed or lost its disk since its announcement no longer repeats it.
+	offerCount := 0
+	for index, announcedAt := range aggregator.announcedAt {
+		if aggregator.hasAnnounced(index) && !aggregator.hasElapsed(announcedAt, announcementTimeout) {
+			offerCount++
+		}
+	}
+	threshold := aggregator.State.Layout.RowCount
+	_, _, checkedCount := current.listCheckedSums(len(aggregator.State.Batches))
+	return offerCount >= 2*threshold-1 && checkedCount < threshold
+}
+
+// IsAdvancing reports whether work is running, or has ended or requested bytes have arrived within timeout.
+func (aggregator *Aggregator) IsAdvancing(timeout time.Duration) bool {
+	since := aggregator.Host.Now().Add(-timeout)
+	return aggregator.jobCount > 0 || aggregator.progressAt.After(since) ||
+		aggregator.ownSum.fetcher.HasReceivedSince(since) || aggregator.sumFetcher.HasReceivedSince(since) ||
+		aggregator.stripeFetcher.HasReceivedSince(since)
 }

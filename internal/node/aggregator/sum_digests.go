@@ -17,6 +17,8 @@ import (
 const (
 	announcementLinkShare   = 64
 	maxAnnouncementInterval = 4 * transfer.StallTimeout
+	// announcementTimeout is how long an announcement shows that its sender still has the sum.
+	announcementTimeout = time.Minute
 )
 
 // sentSum is this validator's announced sum of its shards after the first batchCount batches.
@@ -130,6 +132,7 @@ func (aggregator *Aggregator) HandleShardSumDigest(
 	if len(announced.Digests) != len(aggregator.stripes) {
 		return fmt.Errorf("shard sum has %d digests, expected %d", len(announced.Digests), len(aggregator.stripes))
 	}
+	aggregator.announcedAt[from] = aggregator.Host.Now()
 	if announced.BatchCount > aggregator.announcements[from].BatchCount {
 		aggregator.announcements[from] = *announced
 		if aggregator.closure != nil && aggregator.hasAnnounced(int(from)) {

@@ -98,6 +98,10 @@ type Timer struct {
 	submittedKind protocol.PayloadKind
 	// hasIdleNotice is separate, because that notice can follow the early one.
 	hasIdleNotice bool
+	// isAdvancing is the own statement of progress in the recovery phase, and progressAt the time of any validator's
+	// last one. sumAwaitedAt is when Recovery.IsAwaitingHonestSum last held, or zero.
+	isAdvancing              bool
+	progressAt, sumAwaitedAt time.Time
 }
 
 // NewTimer returns the timer of the current phase of state.

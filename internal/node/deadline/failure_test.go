@@ -1,7 +1,6 @@
 package deadline_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/ledger/consensus"
 	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -157,17 +155,11 @@ func TestNoticesBeyondTheFaultLimitEndTheExtendedTimeout(t *testing.T) {
 	requireFailedRound(t, cluster, len(cluster.Workstations))
 }
 
-// Announced sums that never arrive must not stall the ledger, so the expected failure also requires the round's end.
+// Of k+f validators that announce a sum, k are honest, so sums that have not arrived are only late.
 func TestOneFailureNoticeDoesNotFailARoundAfterFourTimeouts(t *testing.T) {
 	t.Parallel()
 	cluster := runSlowRecoveryWithNotices(t, 4*failureTime, faultyIndex)
-	result := cluster.WaitForResult(cluster.Workstations[0])
-	knownissue.ExpectFailure(t, "one notice fails a recovery that is slower than four timeouts", func() error {
-		if result.Outcome != auditlog.OutcomePublished {
-			return fmt.Errorf("the outcome is %s, expected %s", result.Outcome, auditlog.OutcomePublished)
-		}
-		return nil
-	})
+	cluster.RequirePublished(cluster.Workstations...)
 }
 
 func TestApprovedPauseEndsAnOverdueRecovery(t *testing.T) {

@@ -93,7 +93,7 @@ var deadlineBugs = []bug{{
 	detectors: []string{"node/deadline.TestIdleTimeoutDoesNotShortenARoundWithACheckIn"},
 }, {
 	name: "timeout alone fails a round", file: "node/deadline/failure.go",
-	original: "(hasEvidenceOfLoss() ||", replacement: "(true ||",
+	original: "(recovery.HasEvidenceOfLoss() ||", replacement: "(true ||",
 	detectors: []string{"node/deadline.TestSlowLinksDoNotFailARound"},
 }, {
 	name: "a gateway holds a phase without a bound", file: "node/deadline/drain.go",
