@@ -68,7 +68,8 @@ func (round *Round) Mask(trained []byte) (*Update, error) {
 			return err
 		}
 		clipping, err = round.opening.Manifest.EncodeUpdate(encoded, global, trained, encoding, weight, random)
-		return cmp.Or(err, round.checkClipping(clipping), round.checkMetricReports(trained))
+		settings := &round.opening.Settings
+		return cmp.Or(err, settings.CheckClipping(clipping), settings.CheckMetricReports(trained))
 	})
 	if err != nil {
 		return nil, err

@@ -11,7 +11,6 @@ import (
 	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/query"
 )
 
@@ -90,32 +89,6 @@ func (client *Client) recordRelease(result *auditlog.RoundResult) {
 	if err := client.privacy.accountant.RecordRelease(masked.opening, masked.weight); err != nil {
 		client.logger.Warn("the release is recorded only in memory", "round", result.Round, "error", err)
 	}
-}
-
-// checkClipping refuses a clipped update under membership.PrivacyCohort. Its factor would be a weight that changes
-// between rounds, and other hospitals could move it with the model that they help to train.
-func (round *Round) checkClipping(clipping model.Clipping) error {
-	settings := &round.opening.Settings
-	if settings.Privacy != membership.PrivacyCohort || min(clipping.Factor, clipping.StatisticsFactor) == 1 {
-		return nil
-	}
-	return fmt.Errorf("privacy=cohort allows no clipping, but the update exceeds the limits: its norm is %.3g with "+
-		"norm_limit=%g, and its statistics need the factor %.3g; train less, or propose a larger norm_limit or "+
-		"statistics_limit", clipping.Norm, settings.NormLimit, clipping.StatisticsFactor)
-}
-
-// checkMetricReports refuses an update without each metric under membership.PrivacyCohort. The difference of two
-// aggregates, of which only one has the workstation's report, would be its score.
-func (round *Round) checkMetricReports(trained []byte) error {
-	if round.opening.Settings.Privacy != membership.PrivacyCohort {
-		return nil
-	}
-	names, err := model.ListUnreportedMetrics(trained, round.opening.Settings.ListMetrics())
-	if len(names) > 0 {
-		return fmt.Errorf("privacy=cohort needs each metric from each workstation, but %q is absent or NaN; report "+
-			"a number, or propose metrics that every site can compute", names)
-	}
-	return err
 }
 
 // GetPrivacy returns the round's privacy policy: "exact", "cohort", "differential", or "undecided" after the upgrade of

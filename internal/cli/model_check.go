@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/internal/cli/founding"
+	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
 )
@@ -97,6 +99,10 @@ func reportModelUpdate(
 	if err := settings.UpdateExplicitly(overrides); err != nil {
 		return nil, err
 	}
+	if settings.Privacy == membership.PrivacyDifferential && settings.PrivacyUnit == differential.Patient {
+		return nil, errors.New("under privacy_unit=patient a workstation refuses a trained model, and needs the sum " +
+			"of steps from Task.send_patient_steps, which this command cannot check")
+	}
 	if err := settings.ValidateEncoding(); err != nil {
 		return nil, err
 	}
@@ -121,6 +127,7 @@ func reportModelUpdate(
 	if report.Tensors == nil {
 		return nil, fmt.Errorf("check %s: %w", trainedPath, err)
 	}
+	err = cmp.Or(err, settings.CheckClipping(report.Clipping), settings.CheckMetricReports(trained))
 	if err != nil {
 		report.refusal = fmt.Errorf("a workstation would refuse this update: %w", err)
 	}

@@ -159,3 +159,20 @@ func TestModelCommandsNameTheDefect(t *testing.T) {
 		}
 	}
 }
+
+func TestModelCheckAppliesThePrivacyPolicy(t *testing.T) {
+	const patientSettings = "privacy=differential,privacy_unit=patient,clip_norm=1,max_rho=1,round_rho=0.1"
+	globalPath, trainedPath := writeFlatModel(t, 1, 0), writeFlatModel(t, 3, 0)
+	for settings, expected := range map[string]string{
+		"privacy=exact,norm_limit=1":                   "",
+		"privacy=cohort,norm_limit=4":                  "",
+		"privacy=cohort,norm_limit=1":                  "allows no clipping",
+		"privacy=cohort,norm_limit=4,metrics=loss:0:1": "needs each metric",
+		patientSettings:                                "send_patient_steps",
+	} {
+		_, err := runModelCommand("check", "--set", settings, globalPath, trainedPath)
+		if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected %q", settings, err, expected)
+		}
+	}
+}

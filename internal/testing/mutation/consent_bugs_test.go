@@ -52,7 +52,7 @@ var consentBugs = []bug{{
 	detectors: []string{"agent.TestLedgerFollowsTheAgentsBudgets"},
 }, {
 	name: "cohort: a metric has other reporters", file: "../workstation/mask.go",
-	original: ", round.checkMetricReports(trained))", replacement: ")",
+	original: ", settings.CheckMetricReports(trained))", replacement: ")",
 	detectors: []string{"../workstation.TestCohortAdmitsOnlyAnUpdateWithEachMetric"},
 }, {
 	name: "query: the release omits a hospital", file: "round/roster.go",
