@@ -233,6 +233,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [`model check` accepted updates that the privacy policy refuses](bug-model-check-ignores-the-policy.md) | |
 | [Hospitals that had not accepted a policy aborted every round](bug-refusals-abort-every-round.md) | |
 | [`workstation status` counted a round that the paused study did not have, and no alert knew `max_epsilon`](bug-workstation-budget-was-misreported.md) | |
 | [A total was suppressed although another table bounded it closely](bug-total-beside-a-sparse-table-was-suppressed.md) | |
