@@ -51,3 +51,7 @@ A model's reading and trials of this change found two faults.
 
 Only the agent has the update, so one that is down for all of the repetition's check-in or uploads loses the step. So does one that restarts with another executable after its check-in, because that could round differently.
 `agent.TestAgentThatIsDownForARepetitionKeepsItsStep` expects the first failure.
+
+No fix can put that update into the repetition. The repeated round aborted because its encoding does not represent the updates, so the validators' shards cannot give the step, and opening one alone would unmask it.
+The repetition needs a new masking by the one machine that has the file, and waiting for that machine lets any workstation that is switched off stall the study.
+Submitting the old step in a later round would sign it as trained on a model that the trainer never saw, and would displace that round's own update.

@@ -6,6 +6,7 @@ package workstation
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/client/submission"
@@ -14,7 +15,7 @@ import (
 )
 
 var errUncertifiedName = errors.New("one gateway's refusal proves nothing until the workstation's next credit, " +
-	"because its hospital's enrollments have changed")
+	"because its hospital's enrollments have changed, and no own gateway has listed them")
 
 // getLatestOpening returns nil before the first round.
 func (client *Client) getLatestOpening() *submission.Opening {
@@ -52,7 +53,7 @@ func (client *Client) listCertifiedNames() (names []submission.CertifiedName) {
 func (attempt *attempt) findCurrentName(ctx context.Context, round uint64) (string, error) {
 	client := attempt.client
 	names, credit := client.listCertifiedNames(), client.latestCredit.Load()
-	if len(names) == 0 && credit == nil {
+	if len(names) == 0 && credit == nil && !attempt.isAtOwnGateway() {
 		return "", errUncertifiedName
 	}
 	opening := client.getLatestOpening()
@@ -74,5 +75,27 @@ func (attempt *attempt) findCurrentName(ctx context.Context, round uint64) (stri
 			return name.Name, nil
 		}
 	}
-	return "", errUncertifiedName
+	return attempt.fetchCertifiedName(ctx, opening)
+}
+
+// fetchCertifiedName finds the client's key among the hospital's enrollments, which must have the digest in opening.
+func (attempt *attempt) fetchCertifiedName(ctx context.Context, opening *submission.Opening) (string, error) {
+	client := attempt.client
+	if !attempt.isAtOwnGateway() {
+		return "", errUncertifiedName
+	}
+	response, err := attempt.call(ctx, protocol.Request{Operation: protocol.ListEnrollments})
+	if err != nil {
+		return "", errors.Join(errUncertifiedName, err)
+	}
+	enrollments, key := response.Workstations, client.key.GetPublicKey()
+	digest := membership.ComputeEnrollmentDigests([]membership.Hospital{{Name: client.hospital}}, enrollments)[0]
+	index := slices.IndexFunc(enrollments, func(enrollment membership.Workstation) bool {
+		return enrollment.Key == key && enrollment.Hospital == client.hospital && !enrollment.IsRevoked
+	})
+	if index < 0 || digest != opening.GetEnrollmentDigest(client.hospital) {
+		return "", errUncertifiedName
+	}
+	client.trust.SetCertifiedName(submission.CertifiedName{Name: enrollments[index].Name, EnrollmentDigest: digest})
+	return enrollments[index].Name, nil
 }

@@ -71,6 +71,9 @@ type Config struct {
 	// SaveTrust durably stores the verified epochs, the validators' addresses and the receipts' checkpoints. If
 	// it fails, so does WaitForRound. Without it a restarted client trusts the validators in Genesis again.
 	SaveTrust func(trust []byte) error
+	// DownloadDirectory, unless it is empty, keeps slow downloads in encrypted form, so that a later process resumes
+	// them. It holds one model, one evaluated model and one trainer archive at most. Each client needs its own.
+	DownloadDirectory string
 	// LastReceipt, if not nil, is the latest receipt of an earlier process that had no SaveTrust.
 	LastReceipt *Receipt
 }
@@ -102,6 +105,8 @@ type Client struct {
 	// By the name of the operation, artifacts holds the latest *partialArtifact that downloadArtifact has completed,
 	// and interruptedDownloads the *remoteDownload that the next call resumes.
 	artifacts, interruptedDownloads sync.Map
+	// downloadStore is nil without Config.DownloadDirectory.
+	downloadStore *downloadStore
 	// historyCheckRound is the latest round in which verifyHistory has asked further gateways.
 	historyCheckRound atomic.Uint64
 	// epochConfirmedUnixNanos is when the own validator or a poll of all last stated the latest epoch.
@@ -179,6 +184,7 @@ func NewClient(config Config) (*Client, error) {
 		trust:         trust,
 		trustSaver:    trustSaver{save: config.SaveTrust},
 
+		downloadStore:   newDownloadStore(config),
 		ownAddress:      config.Address,
 		privacy:         privacy,
 		enrollmentVotes: newEnrollmentVotes(config.Genesis, config.Key.private.GetPublicKey()),
@@ -368,8 +374,8 @@ func (client *Client) getRoundTimeout() time.Duration {
 //
 // Credit belongs to a name. For a round in which the key earned nothing, the result is the receipt that an earlier key
 // of its current name has earned. The call then waits until this client has verified a later receipt of that name.
-// Likewise, fewer than f+1 validators can prove a missing credit only if the key is in the genesis file or has earned a
-// credit, and the hospital's enrollments have not changed since.
+// Likewise, fewer than f+1 validators can prove a missing credit only if the genesis file, a credit or the own
+// gateway's list of enrollments certifies the key's current name.
 func (client *Client) GetReceipt(ctx context.Context, round uint64) (*Receipt, error) {
 	return client.fetchReceipt(ctx, round, true)
 }

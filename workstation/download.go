@@ -47,7 +47,8 @@ func (task *Task) downloadModel(
 ) ([]byte, error) {
 	manifest := task.opening.Manifest
 	sizeBytes := manifest.GetFileSize()
-	if base == nil && sizeBytes > initialRangeBytes && task.hasLargeKeptTensors(sizeBytes) {
+	if base == nil && (sizeBytes > initialRangeBytes && task.hasLargeKeptTensors(sizeBytes) ||
+		download.hasPartial(task.opening.Model)) {
 		return task.downloadKeptTensors(ctx, attempt, download, sizeBytes)
 	}
 	attempt.maxBodyBytes = sizeBytes
@@ -124,9 +125,13 @@ func (task *Task) downloadArtifact(
 	return content, err
 }
 
-// resumeDownload returns a download with the progress of the last one of name, if that has failed.
+// resumeDownload returns a download with the progress of the last one of name, if that has failed or was an
+// earlier process's.
 func (task *Task) resumeDownload(name string) *remoteDownload {
-	download := &remoteDownload{rangeBytes: protocol.MaxArtifactRangeBytes}
+	store := task.client.downloadStore
+	download := &remoteDownload{
+		rangeBytes: protocol.MaxArtifactRangeBytes, store: store, name: name, partial: store.loadPartial(name),
+	}
 	if interrupted, isFound := task.client.interruptedDownloads.LoadAndDelete(name); isFound {
 		download = interrupted.(*remoteDownload)
 		download.rangeBytes = initialRangeBytes

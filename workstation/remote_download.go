@@ -28,6 +28,9 @@ var errMixedSources = errors.New("one of several gateways has sent wrong data")
 // attempts share their progress, and so do the calls of successive rounds.
 type remoteDownload struct {
 	opening *protocol.Opening
+	// store keeps partial under name, unless it is an aggregate, which is useless without the model in memory.
+	store *downloadStore
+	name  string
 
 	mutex sync.Mutex
 	// steps lead from base, which is nil while it is partial, to the round's model. Without them, that comes whole.
@@ -57,6 +60,18 @@ type partialArtifact struct {
 	content []byte
 	source  validator
 	isMixed bool
+
+	startedAt time.Time
+	// The first fileBytes of the stored file hold the first storedBytes of content.
+	fileBytes        int64
+	storedBytes      int
+	hasStorageFailed bool
+}
+
+func newPartialArtifact(digest wire.Digest, sizeBytes int, source validator) *partialArtifact {
+	// The capacity of at least 16 bytes aligns the content.
+	content := make([]byte, 0, max(sizeBytes, 16))[:0:sizeBytes]
+	return &partialArtifact{digest: digest, content: content, source: source, startedAt: time.Now()}
 }
 
 // newRemoteDownload selects the steps from the client's last model, if their aggregates are less than it would get
@@ -184,10 +199,11 @@ func (download *remoteDownload) fetchRanges(
 	if partial == nil || cap(partial.content) != sizeBytes ||
 		partial.digest != expected.digest && !expected.acceptsEarlierModel ||
 		download.isExclusive && partial.source != attempt.target {
-		// The capacity of at least 16 bytes aligns the content.
-		content := make([]byte, 0, max(sizeBytes, 16))[:0:sizeBytes]
-		partial = &partialArtifact{digest: expected.digest, content: content, source: attempt.target}
+		partial = newPartialArtifact(expected.digest, sizeBytes, attempt.target)
 		download.partial = partial
+		if !expected.isPacked {
+			download.store.removePartial(download.name)
+		}
 		if expected.acceptsEarlierModel {
 			download.rangeBytes = initialRangeBytes
 		}
@@ -210,6 +226,9 @@ func (download *remoteDownload) fetchRanges(
 				partial.isMixed = partial.isMixed || partial.source != attempt.target
 				download.idleAttemptCount = 0
 				download.adaptRangeSize(time.Since(askedAt))
+				if !expected.isPacked && download.partial == partial {
+					download.store.savePartial(download.name, partial)
+				}
 			}
 		}
 		if err != nil {
@@ -241,6 +260,13 @@ func (download *remoteDownload) verifyArtifact(
 		return nil, errMixedSources
 	}
 	return partial.content, err
+}
+
+// hasPartial reports whether a part of the file with digest has arrived.
+func (download *remoteDownload) hasPartial(digest wire.Digest) bool {
+	download.mutex.Lock()
+	defer download.mutex.Unlock()
+	return download.partial != nil && download.partial.digest == digest && len(download.partial.content) > 0
 }
 
 // discardPartial drops the partial file if that is content, which is not empty.

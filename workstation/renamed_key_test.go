@@ -120,6 +120,9 @@ func (cluster *cluster) denyReplacedCredit() *Client {
 		if response != nil && response.Enrollment != nil {
 			response.Enrollment.Name = "misstated"
 		}
+		if request.Operation == protocol.ListEnrollments {
+			response.Workstations[0].Name = "misstated"
+		}
 		return response, nil
 	}, client.hospital)
 	return client

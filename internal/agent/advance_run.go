@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 	"tavora.example/fedledger/workstation"
 )
 
-// advanceRun is a run of the trainer that may start before the round of its task. Its result is in memory only, and
-// is discarded after the first round that has not been postponed.
+// advanceRun is a run of the trainer that may start before the round of its task. Its result outlasts a restart,
+// and is discarded after the first round that has not been postponed.
 type advanceRun struct {
 	task   *workstation.Task
 	cancel context.CancelCauseFunc
@@ -27,7 +28,12 @@ type advanceRun struct {
 	hasStartedTrainer bool
 	// use is that of the round in progress, or nil between rounds.
 	use *resultUse
+	// storage holds the write of the result.
+	storage sync.WaitGroup
 }
+
+// errAgentStopped ends a run whose result the next process may use.
+var errAgentStopped = errors.New("the agent has stopped")
 
 // isPostponed reports a round that ended before its roster, so that its task may still be the study's.
 func isPostponed(result *workstation.Result) bool { return round.HasEndedForChange(result.AbortReason) }
@@ -68,17 +74,32 @@ func (agent *agent) updateAdvanceRun(ctx context.Context, task *workstation.Task
 	if !isRunnable {
 		agent.slots.withdraw(agent.Study)
 	}
+	if agent.held != nil || !isRunnable || !agent.isStoredResultOf(task) {
+		agent.discardStoredResult()
+	}
 	if agent.advance != nil || agent.held != nil || !isRunnable {
 		return
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	run := &advanceRun{task: task, cancel: cancel, done: make(chan struct{})}
 	agent.advance = run
+	if stored := agent.storedResult; stored != nil {
+		agent.logger.Info("continuing with the result that was trained before the restart", "task", stored.Round)
+		agent.storedResult = nil
+		run.trained = stored.trained
+		go func() {
+			defer close(run.done)
+			_, _ = task.GetModel(ctx) // Masking needs it, and repeats a download that fails.
+		}()
+		return
+	}
 	isLast := task.GetTaskNumber() == agent.LastRound
 	go func() {
 		defer close(run.done)
 		run.trained, run.err = agent.trainInAdvance(ctx, run, isLast)
-		if run.err != nil && ctx.Err() == nil {
+		if run.err == nil {
+			run.storage.Go(func() { agent.saveAdvanceResult(task, run.trained) })
+		} else if ctx.Err() == nil {
 			agent.logger.Warn("training has failed", "task", task.GetTaskNumber(), "error", run.err)
 		}
 	}()
@@ -93,20 +114,28 @@ func (agent *agent) trainInAdvance(ctx context.Context, run *advanceRun, isLast 
 	offered.isLast = isLast
 	offered.uploadDeadline = &atomic.Pointer[time.Time]{}
 	offered.uploadDeadline.Store(new(offered.deadline.Add(run.task.GetCheckInTimeout())))
+	offered.nextUploadDeadline = offered.deadline.Add(run.task.GetTrainingTime() + 2*run.task.GetCheckInTimeout())
 	offered.isInAdvance = true
 	if _, err := agent.trainer.waitUntilAvailable(ctx); err != nil {
 		return nil, err
 	}
 	if agent.slots.isNeededBy(run.task) {
-		offered.slotRequest = &slotRequest{agent.slots, run.task}
+		offered.slotRequest = &slotRequest{agent.slots, run.task, agent.logger, agent.getRunDuration(run.task)}
+	}
+	if agent.trackFirstRun(run.task) {
+		offered.firstRunLimit = run.task.GetTrainingTime()
 	}
 	run.hasStartedTrainer = true
 	agent.logger.Info("training", "task", offered.round, "deadline", offered.deadline.Truncate(time.Second))
 	return agent.trainer.train(ctx, offered)
 }
 
-// stopAdvanceRun ends the run, if there is one, and discards its result.
+// stopAdvanceRun ends the run, if there is one, and discards its result unless cause is errAgentStopped.
 func (agent *agent) stopAdvanceRun(cause error) {
+	isResultKept := errors.Is(cause, errAgentStopped)
+	if !isResultKept {
+		agent.discardStoredResult()
+	}
 	run := agent.advance
 	if run == nil {
 		return
@@ -114,6 +143,16 @@ func (agent *agent) stopAdvanceRun(cause error) {
 	agent.advance = nil
 	run.cancel(cause)
 	<-run.done
+	run.storage.Wait()
+	if isResultKept && run.err == nil && (run.use == nil || !run.use.isSubmitted) {
+		return // The next process may submit the result, so the trainer's request ends without an outcome.
+	}
+	if !isResultKept {
+		agent.removeAdvanceResult()
+	}
+	if errors.Is(run.err, errTaskNotRequested) || run.err != nil && !run.hasStartedTrainer {
+		agent.slots.withdraw(agent.Study)
+	}
 	agent.trainer.reportOutcome(*cmp.Or(run.use, &resultUse{task: run.task.GetTaskNumber(), withdrawal: cause}))
 }
 
@@ -134,6 +173,7 @@ func (work *participation) takeAdvanceResult() error {
 	switch {
 	case run.err == nil:
 		work.advanceResult = run.trained
+		work.record.RunDuration = work.getRunDuration(run.task)
 		return work.adoptSampleCount(work.advanceResult)
 	case isOutcome:
 		return work.newFailure(workstation.OutcomeRefused, run.err.Error())

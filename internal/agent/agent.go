@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type agent struct {
 	hasRunRound bool
 	// lastRecordedRound is that of the latest record, or 0.
 	lastRecordedRound uint64
+	// initialResult is that of the last record of an earlier process, or nil.
+	initialResult *workstation.Result
 	// interruptedRound is the round that resumeRound may still enter, or 0.
 	interruptedRound uint64
 	// minTaskNumber is the least number of a task that no round is known to have used.
@@ -59,9 +62,11 @@ type agent struct {
 	stored  *heldUpdate
 	heldKey heldUpdateKey
 	// advance is nil unless a task with a training time waits for its round, or that round is in progress.
-	advance    *advanceRun
-	slots      *trainerSlots
-	studyState string
+	advance *advanceRun
+	// storedResult is what an earlier process has trained in advance, until the study's task is known.
+	storedResult *heldUpdate
+	slots        *trainerSlots
+	studyState   string
 	// reporters holds the failure reports in progress.
 	reporters sync.WaitGroup
 }
@@ -85,6 +90,8 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	agent.recordHistoryCheck()
 	agent.restoreLastRound(lastRecord)
 	agent.lastRecordedRound = lastRecord.Round
+	agent.initialResult = lastRecord.Result
+	agent.trainer.accessTimer(func(timer *runTimer) { timer.fixedDuration = lastRecord.RunDuration })
 	agent.minTaskNumber = lastRecord.Round + 1
 	if agent.canResume(lastRecord) || lastRecord.Result != nil && isPostponed(lastRecord.Result) {
 		agent.minTaskNumber = lastRecord.getTaskNumber()
@@ -97,11 +104,12 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	finished := make(chan struct{})
 	group.Go(func() error { return agent.runBacklog(groupContext, finished) })
 	group.Go(func() error {
-		defer agent.stopAdvanceRun(context.Canceled)
+		defer agent.stopAdvanceRun(errAgentStopped)
 		err := agent.runRoundsAfter(groupContext, lastRecord)
 		if errors.Is(err, workstation.ErrStudyEnded) {
 			agent.recordStudyState(stateEnded)
 			agent.removeHeldUpdate()
+			agent.stopAdvanceRun(err)
 		} else if err != nil {
 			return err
 		}
@@ -110,6 +118,15 @@ func (agent *agent) runRounds(ctx context.Context) error {
 	})
 	err = group.Wait()
 	agent.reporters.Wait()
+	if err == nil && agent.studyState == stateEnded {
+		agent.trainer.close()
+		if err := os.RemoveAll(agent.Directory.getDownloadsPath()); err != nil {
+			agent.logger.Warn("cannot remove the study's downloads", "error", err)
+		}
+		if agent.LastRound == 0 {
+			return agent.checkRemainingRounds(ctx)
+		}
+	}
 	return err
 }
 
@@ -206,6 +223,9 @@ func (agent *agent) waitForTask(ctx context.Context, minNumber uint64) (*worksta
 		if err == nil {
 			agent.saveTaskBudget(task)
 			agent.recordStudyState(agent.describeTask(task))
+			if task.IsPaused() || task.GetTaskNumber() == 0 {
+				agent.startIdleChecks()
+			}
 			return task, nil
 		}
 		if err := agent.waitAfterTaskFailure(ctx, err); err != nil {
@@ -222,7 +242,7 @@ func (agent *agent) waitAfterTaskFailure(ctx context.Context, err error) error {
 		agent.stopAdvanceRun(err)
 		agent.slots.withdraw(agent.Study)
 		agent.abandonInterruptedRound()
-		agent.missed.scheduleChecks(nil, nil)
+		agent.startIdleChecks()
 	}
 	return agent.waitAfterRefusal(ctx, err)
 }

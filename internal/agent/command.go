@@ -31,6 +31,9 @@ type commandTrainer struct {
 	previous *processtree.Tree
 	// cleanup holds the call of removeFiles for that run.
 	cleanup sync.WaitGroup
+
+	timerMutex sync.Mutex
+	timer      runTimer
 }
 
 func newCommandTrainer(options Options) (*commandTrainer, error) {
@@ -47,6 +50,14 @@ func (*commandTrainer) reportOutcome(resultUse)                          {}
 func (trainer *commandTrainer) waitUntilIdle()                           { trainer.cleanup.Wait() }
 func (trainer *commandTrainer) close()                                   { trainer.cleanup.Wait() }
 
+func (*commandTrainer) restoreResult(uint64, []byte) {}
+
+func (trainer *commandTrainer) accessTimer(access func(*runTimer)) {
+	trainer.timerMutex.Lock()
+	defer trainer.timerMutex.Unlock()
+	access(&trainer.timer)
+}
+
 // removeFiles empties the exchange directory once no process of the latest run can write to it.
 func (trainer *commandTrainer) removeFiles() {
 	if trainer.previous != nil {
@@ -60,13 +71,15 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 	// The previous run ends beside this round's check-in. Until then it may hold the GPU and write its output.
 	trainer.cleanup.Wait()
 	if request := task.slotRequest; request != nil {
-		task.deadline, err = request.acquire(ctx)
+		var release func()
+		task.deadline, release, err = request.acquire(ctx)
 		if err != nil {
 			return nil, err
 		}
-		defer request.slots.release()
+		defer release()
 		defer trainer.waitUntilIdle()
 	}
+	trainer.accessTimer(func(timer *runTimer) { timer.startRun(task) })
 	// Each run has its own paths, because the command of a killed agent may still write to its own.
 	runDirectory, err := os.MkdirTemp(trainer.directory.getExchangePath(), "run-")
 	if err != nil {
@@ -79,6 +92,7 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 	if err := trainer.runCommand(ctx, task, runDirectory); err != nil {
 		return nil, err
 	}
+	trainer.accessTimer(func(timer *runTimer) { timer.finishRun(task.round, false) })
 	file, err := os.Open(filepath.Join(runDirectory, outputFileName))
 	if err != nil {
 		return nil, fmt.Errorf("the command exited with status 0 but did not write $FEDLEDGER_OUTPUT: %w", err)

@@ -31,8 +31,11 @@ const configVersion = 1
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	held-update        encrypted: an update whose round may be repeated
 //	held-update-check-in  encrypted: the secrets with which a repetition masks that update
+//	advance-result     encrypted: a result that waits for its round
+//	first-run.json     the start of the latest run, until a socket trainer with a training time has a credit
 //	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl
 //	rounds/*.epochs    the epoch proofs that the receipts of one epoch share
+//	downloads/         encrypted: the latest slow download of the model and of each other file of the study
 //	trainer/           mode 0700: what the trainer keeps between rounds
 //	exchange/          mode 0700: the trainer's socket or files; emptied when the agent starts and stops
 //	studies/NAME/      for each study but study 0: its own files from trust.json on, apart from the budget
@@ -55,13 +58,18 @@ type Config struct {
 
 	DataVersion        string `toml:"data_version" comment:"If not empty, a public label of the training data, which each contribution signs."`
 	MaxRunningTrainers int    `toml:"max_running_trainers" comment:"The number of studies whose trainers run at once."`
+	// AllowsTrainerOverlap is false if the file omits it, because one of an earlier release may rely on the limit.
+	AllowsTrainerOverlap bool `toml:"allow_trainer_overlap" comment:"Start a trainer beyond max_running_trainers if it would otherwise miss its round. Set it to false if the memory does not hold both."`
 	// Studies is omitted, so that a user can append its tables.
 	Studies map[string]StudyConfig `toml:"studies,omitempty"`
 }
 
-// GetDefaultConfig returns the values of keys that a file omits.
+// GetDefaultConfig returns the values of a new file, and of the keys that a file omits.
 func GetDefaultConfig() Config {
-	return Config{Version: configVersion, GenesisPath: "genesis.json", LogLevel: slog.LevelInfo, MaxRunningTrainers: 1}
+	return Config{
+		Version: configVersion, GenesisPath: "genesis.json", LogLevel: slog.LevelInfo, MaxRunningTrainers: 1,
+		AllowsTrainerOverlap: true,
+	}
 }
 
 func (configuration Config) validate() error {
@@ -120,6 +128,7 @@ func (directory Directory) LoadConfig() (Config, error) {
 			"workstation init' creates it): %w", err)
 	}
 	configuration := GetDefaultConfig()
+	configuration.AllowsTrainerOverlap = false
 	if err := config.DecodeFile(path, content, &configuration); err != nil {
 		return Config{}, fmt.Errorf("load workstation configuration: %w", err)
 	}
@@ -137,6 +146,8 @@ func (directory Directory) GetSocketPath() string {
 func (directory Directory) getExchangePath() string { return directory.joinPath("exchange") }
 
 func (directory Directory) getStatePath() string { return directory.joinPath("trainer") }
+
+func (directory Directory) getDownloadsPath() string { return directory.joinPath("downloads") }
 
 func (directory Directory) getRoundsPath() string { return directory.joinPath("rounds") }
 

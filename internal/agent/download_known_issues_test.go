@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/ratednet"
 )
 
@@ -29,11 +27,8 @@ func TestRestartedAgentResumesItsDownload(t *testing.T) {
 		cluster.startAgentOnDownlink(0, link)
 		_, _, err := cluster.newSocketClient(0).fetchTask(t.Context(), 0)
 		requireNoError(t, err)
-		knownissue.ExpectFailure(t, "an agent keeps its download only in memory", func() error {
-			if actual, limit := link.getTotalBytes(), backboneBytes*3/2; actual > limit {
-				return fmt.Errorf("the agent has received %d bytes, expected at most %d", actual, limit)
-			}
-			return nil
-		})
+		if actual, limit := link.getTotalBytes(), backboneBytes*3/2; actual > limit {
+			t.Errorf("the agent has received %d bytes, expected at most %d", actual, limit)
+		}
 	})
 }

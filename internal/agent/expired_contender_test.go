@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // Hospital 3 has no agent, so each round of lung waits for its whole checkInTimeout.
@@ -17,6 +16,7 @@ func checkShorterStudyLosesNoRound(t *testing.T, checkInTimeout string) (err err
 	}, nil, 0, 1, 2, 3)
 	cluster.createStudy(membership.Plan{Name: "heart"}, map[string]string{"training_time": "12s"}, nil, 0, 1, 2)
 	for index := range 3 {
+		cluster.forbidTrainerOverlap(index)
 		cluster.appendConfig(index, "[studies.lung]\n[studies.heart]\n")
 		cluster.startStudyAgent(index, Options{})
 	}
@@ -44,7 +44,6 @@ func TestShorterStudyKeepsItsTurnAfterAShortRound(t *testing.T) {
 
 func TestShorterStudyKeepsItsTurnAfterALongRound(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		knownissue.ExpectFailure(t, "a study stops competing for the slot a minute after its due time",
-			func() error { return checkShorterStudyLosesNoRound(t, "80s") })
+		requireNoError(t, checkShorterStudyLosesNoRound(t, "80s"))
 	})
 }

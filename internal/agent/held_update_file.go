@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,12 +54,10 @@ func (key heldUpdateKey) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
 	return key.newCipher().Open(nil, nil, stanzas[0].Body, nil)
 }
 
-// saveHeldUpdate only logs an error, because the update is lost only if the agent also stops before a repetition.
-func (agent *agent) saveHeldUpdate(held *heldUpdate) {
-	path := agent.Directory.getHeldUpdatePath()
-	// The previous file stays until the new one is whole, because it may hold the same update.
-	err := durable.CreateFile(path+".next", 0o600, func(file io.Writer) error {
-		writer, err := age.Encrypt(file, agent.heldKey)
+// createFile fails if path exists.
+func (held *heldUpdate) createFile(path string, key heldUpdateKey) error {
+	return durable.CreateFile(path, 0o600, func(file io.Writer) error {
+		writer, err := age.Encrypt(file, key)
 		if err != nil {
 			return err
 		}
@@ -66,6 +65,13 @@ func (agent *agent) saveHeldUpdate(held *heldUpdate) {
 		_, err = writer.Write(held.trained)
 		return errors.Join(headerErr, err, writer.Close())
 	})
+}
+
+// saveHeldUpdate only logs an error, because the update is lost only if the agent also stops before a repetition.
+func (agent *agent) saveHeldUpdate(held *heldUpdate) {
+	path := agent.Directory.getHeldUpdatePath()
+	// The previous file stays until the new one is whole, because it may hold the same update.
+	err := held.createFile(path+".next", agent.heldKey)
 	if err == nil {
 		err = durable.RenameFile(path+".next", path)
 	}
@@ -96,8 +102,9 @@ func removeIfPresent(path string) error {
 	return durable.RemoveFile(path)
 }
 
-// removeUnservedUpdates erases what earlier processes have left of the updates of all studies but served.
-func (directory Directory) removeUnservedUpdates(served []Options) error {
+// removeUnservedUpdates erases what earlier processes have left of the updates of all studies but served. It keeps the
+// encrypted ones that a later process may submit, as after an agent that has only answered a query.
+func (directory Directory) removeUnservedUpdates(served []Options, key heldUpdateKey, logger *slog.Logger) error {
 	names, err := directory.ListStudies()
 	for _, name := range append(names, "") {
 		study := directory.GetStudyDirectory(name)
@@ -106,12 +113,30 @@ func (directory Directory) removeUnservedUpdates(served []Options) error {
 		}) {
 			continue
 		}
-		err = errors.Join(err, study.removeHeldUpdate())
+		unserved := &agent{Options: Options{Directory: study}, heldKey: key, logger: logger}
+		unserved.loadHeldUpdate()
+		state, _ := study.LoadStudyState() // An unreadable state keeps the files.
+		if state == stateEnded {
+			err = errors.Join(err, study.removeAdvanceResult())
+		}
+		if state == stateEnded || !unserved.mayNeedStoredUpdate() {
+			err = errors.Join(err, study.removeHeldUpdate())
+		}
 		if exchangeErr := study.removeExchangeFiles(); !errors.Is(exchangeErr, fs.ErrNotExist) {
 			err = errors.Join(err, exchangeErr)
 		}
 	}
 	return err
+}
+
+// mayNeedStoredUpdate is false if the record of the stored update's round shows that no repetition follows.
+func (agent *agent) mayNeedStoredUpdate() bool {
+	if agent.stored == nil {
+		return false
+	}
+	record, err := agent.Directory.loadRecord(agent.stored.Round, nil)
+	return err != nil || record.Result == nil || record.Result.IsRepeated ||
+		agent.stored.WasRepeated && record.Result.IsAborted()
 }
 
 // loadHeldUpdate sets agent.stored, and encrypts a file of format 5.

@@ -16,6 +16,8 @@ type roundEndTrainer struct{ hasSeenRoster atomic.Bool }
 func (*roundEndTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
 func (*roundEndTrainer) waitUntilIdle()                                   {}
 func (*roundEndTrainer) reportOutcome(resultUse)                          {}
+func (*roundEndTrainer) restoreResult(uint64, []byte)                     {}
+func (*roundEndTrainer) accessTimer(func(*runTimer))                      {}
 func (*roundEndTrainer) close()                                           {}
 
 func (trainer *roundEndTrainer) train(ctx context.Context, task task) ([]byte, error) {

@@ -42,12 +42,64 @@ func TestLateStartOfATrainerCostsFewRounds(t *testing.T) {
 		if lostCount > 2 {
 			t.Errorf("the workstation has lost %d rounds, expected at most 2", lostCount)
 		}
-		knownissue.ExpectFailure(t, "the first run overlaps the next task", func() error {
+		knownissue.ExpectFailure(t, "the first run of an unknown trainer overlaps the next task", func() error {
 			if lostCount > 1 {
 				return fmt.Errorf("the workstation has lost %d rounds, expected 1", lostCount)
 			}
 			return nil
 		})
+	})
+}
+
+// The trainer needs 14 s of 16 and cannot be interrupted. Its workstation restarts 13 s into a task.
+func TestRestartOfAKnownTrainerCostsOneRound(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		settings := map[string]string{"training_time": "16s", "check_in_timeout": "2s"}
+		cluster.createStudy(membership.Plan{Name: "lung"}, settings, nil, 0, 1, 2, 3)
+		cluster.startStudyWorkstations("lung", 1, 2, 3)
+		startWorkstation := func() (stop func()) {
+			_, stop = cluster.startStudyAgent(0, Options{Study: "lung"})
+			cluster.startStudyTrainer(0, "lung", func() { time.Sleep(14 * time.Second) })
+			return stop
+		}
+		stop := startWorkstation()
+		cluster.waitForCredits(0, "lung", 1)
+		time.Sleep(time.Second)
+		stop()
+		time.Sleep(11 * time.Second)
+		startWorkstation()
+		credits := cluster.waitForCredits(0, "lung", 2)
+		lostCount := 0
+		for _, record := range cluster.listRecords(1, "lung", workstation.OutcomeFinalized) {
+			if credits[0].Round < record.Round && record.Round < credits[1].Round {
+				lostCount++
+			}
+		}
+		if lostCount != 1 {
+			t.Errorf("the workstation has lost %d rounds, expected 1", lostCount)
+		}
+	})
+}
+
+// The trainer needs 15 s of 16, and its workstation restarts 13 s into its first run.
+func TestRestartInTheFirstRunCostsOneRound(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		settings := map[string]string{"training_time": "16s", "check_in_timeout": "2s"}
+		cluster.createStudy(membership.Plan{Name: "lung"}, settings, nil, 0, 1, 2, 3)
+		cluster.startStudyWorkstations("lung", 1, 2, 3)
+		_, stop := cluster.startStudyAgent(0, Options{Study: "lung"})
+		_, _, err := cluster.connectTrainer(0, "lung").fetchTask(t.Context(), 0)
+		requireNoError(t, err)
+		time.Sleep(13 * time.Second)
+		stop()
+		cluster.startStudyAgent(0, Options{Study: "lung"})
+		cluster.startStudyTrainer(0, "lung", func() { time.Sleep(15 * time.Second) })
+		credited := cluster.waitForCredits(0, "lung", 1)[0].Round
+		if expected := cluster.waitForCredits(1, "lung", 2)[1].Round; credited != expected {
+			t.Errorf("the first credit is in round %d, expected %d", credited, expected)
+		}
 	})
 }
 

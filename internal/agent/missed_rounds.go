@@ -4,6 +4,7 @@ package agent
 // that. So this file checks each round that the agent has missed against the ledger before it counts as absent.
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -32,6 +33,9 @@ const (
 	// Nothing is known about the link before the first check, so its delay is spread over a longer period.
 	firstCheckWindowPerContribution = 2 * time.Second
 	maxFirstCheckWindow             = 20 * time.Minute
+	// The delay for each contribution halves for each catchUpRoundCount rounds that the oldest unchecked one has
+	// waited, so an agent that runs less catches up too, as far as checkDurationFactor allows.
+	catchUpRoundCount = 512
 	// maxBacklogSizeForCheck is the size of the backlog from which no missed round is added to it.
 	maxBacklogSizeForCheck = 8
 )
@@ -50,6 +54,8 @@ type missedRounds struct {
 	nextCheckAt time.Time
 	// limitedCount counts the consecutive checks whose delay was limited.
 	limitedCount int
+	// latestRound is that of the latest result that the agent has seen.
+	latestRound uint64
 }
 
 // findGap returns the interval between two consecutive records, if any. previousRound is 0 before the first record.
@@ -104,6 +110,9 @@ func (missed *missedRounds) scheduleChecks(result *workstation.Result, intervals
 		missed.nextCheckAt = time.Now().Add(delay)
 	}
 	missed.intervals = append(missed.intervals, intervals...)
+	if result != nil {
+		missed.latestRound = max(missed.latestRound, result.Round)
+	}
 }
 
 // delayNextCheck follows the check of a round with result, which is nil if the ledger has not given it.
@@ -118,7 +127,12 @@ func (missed *missedRounds) delayNextCheck(result *workstation.Result, checkDura
 	} else if delay <= firstDelayLimit {
 		missed.limitedCount = 0
 	}
-	missed.nextCheckAt = time.Now().Add(max(delay, computeCheckDelay(result)))
+	oldestRound := missed.latestRound
+	for _, interval := range missed.intervals {
+		oldestRound = min(oldestRound, interval.First)
+	}
+	halvingCount := (missed.latestRound - oldestRound) / catchUpRoundCount
+	missed.nextCheckAt = time.Now().Add(max(delay, minCheckDelay, computeCheckDelay(result)>>halvingCount))
 }
 
 func (missed *missedRounds) isCheckDue() bool {
@@ -164,6 +178,35 @@ func (agent *agent) getBacklogDelay() time.Duration {
 		return refusalRetryDelay
 	}
 	return min(refusalRetryDelay, agent.missed.getCheckDelay())
+}
+
+// startIdleChecks schedules the checks of a study whose next round may never come.
+func (agent *agent) startIdleChecks() {
+	agent.missed.scheduleChecks(agent.initialResult, nil)
+}
+
+// checkRemainingRounds follows the end of the study, after which no later process may run. It returns once all missed
+// rounds have their outcome, or a check has failed.
+func (agent *agent) checkRemainingRounds(ctx context.Context) error {
+	agent.startIdleChecks()
+	for len(agent.missed.listIntervals()) > 0 || len(agent.backlog.listRounds()) > 0 {
+		agent.missed.mutex.Lock()
+		delay := time.Until(agent.missed.nextCheckAt)
+		agent.missed.mutex.Unlock()
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err := agent.queueMissedRound(); err != nil {
+			return err
+		}
+		pendingCount := len(agent.backlog.listRounds())
+		if err := agent.completeBacklog(ctx); err != nil || len(agent.backlog.listRounds()) == pendingCount {
+			return err
+		}
+	}
+	return nil
 }
 
 // queueLastRound makes the check of LastRound due if that round was missed, so that the agent exits with its outcome.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tavora.example/fedledger/workstation"
 )
 
 // reportedOverrunCount is the number of consecutive overruns from which the cause is unlikely to be one slow run.
@@ -12,7 +14,7 @@ const reportedOverrunCount = 3
 // Errors of a task that no trainer has fetched from the socket.
 var (
 	errTaskNotRequested = errors.New("the trainer did not ask for the task")
-	errTaskWithheld     = errors.New("the trainer returned from a late run without enough time for this task")
+	errTaskWithheld     = errors.New("the trainer returned from a late run or a restart too late for this task")
 )
 
 // recordOverrun counts a run that cause has ended with trainErr, and returns the round's error. Once no run fits, it
@@ -38,7 +40,7 @@ func (work *participation) recordOverrun(cause, trainErr error, available time.D
 	return fmt.Errorf("%w; training has not fitted %d rounds in a row: %s", err, work.overrunCount, fix)
 }
 
-// runTimer measures the runs of a trainer on the socket.
+// runTimer measures the runs of a trainer.
 type runTimer struct {
 	// round is that of the run in progress, or 0.
 	round               uint64
@@ -46,6 +48,8 @@ type runTimer struct {
 	// durations holds those of the last two runs that returned a model, in time or not. A run that stopped at its
 	// task's deadline has 0, because it would also have stopped at an earlier one.
 	durations [2]time.Duration
+	// fixedDuration is that of the last such run, also in an earlier process. It is 0 if the deadline has ended that.
+	fixedDuration time.Duration
 	// wasLate reports that the last model came after the end of its task, and after its deadline.
 	wasLate bool
 	// hasFinishedRun is false before the first model. isInAdvance is that of the task in progress.
@@ -64,6 +68,10 @@ func (timer *runTimer) finishRun(round uint64, isLate bool) {
 		return
 	}
 	duration := time.Since(timer.startedAt)
+	timer.fixedDuration = duration
+	if overrun := time.Since(timer.deadline); overrun >= 0 && overrun < max(duration/20, time.Second) {
+		timer.fixedDuration = 0
+	}
 	if time.Since(timer.deadline).Abs() < duration/20 {
 		duration = 0
 	}
@@ -83,4 +91,28 @@ func (timer *runTimer) finishRun(round uint64, isLate bool) {
 func (timer *runTimer) canFinish(uploadDeadline *time.Time) bool {
 	expected := min(timer.durations[0], timer.durations[1])
 	return !timer.wasLate || uploadDeadline == nil || expected == 0 || expected < time.Until(*uploadDeadline)
+}
+
+// wouldCostTwoRounds needs the mutex. It reports whether a run of offered that starts now, and cannot be interrupted,
+// would also miss the next task. The trainer may well adapt to the available time, so this applies only where a restart
+// may cost the round anyway: to the first task of the agent, to one that was fetched before, and after an unfinished
+// first run.
+func (trainer *socketTrainer) wouldCostTwoRounds(offered *assignment) bool {
+	timer := &trainer.timer
+	duration := timer.fixedDuration
+	isAfterRestart := len(trainer.offers) == 1 || offered.offerState.isFetched
+	if age := time.Since(timer.startedAt); timer.round != 0 && !timer.hasFinishedRun && age < offered.firstRunLimit {
+		duration = age
+		isAfterRestart = true
+	}
+	return isAfterRestart && offered.isInAdvance && !offered.isLast &&
+		duration > time.Until(*offered.uploadDeadline.Load()) && 2*duration > time.Until(offered.nextUploadDeadline)
+}
+
+// getRunDuration returns runTimer.fixedDuration, or 0 if source has no training time.
+func (agent *agent) getRunDuration(source *workstation.Task) (duration time.Duration) {
+	if source.GetTrainingTime() > 0 {
+		agent.trainer.accessTimer(func(timer *runTimer) { duration = timer.fixedDuration })
+	}
+	return duration
 }

@@ -44,6 +44,9 @@ type Record struct {
 	ReportedSampleCount uint32               `json:"reported_sample_count,omitempty"`
 	UpdatedAt           time.Time            `json:"updated_at,omitzero"`
 	Receipt             *workstation.Receipt `json:"receipt,omitempty"`
+	// RunDuration is the time that the trainer needs for a task with a training time, or 0 if it is not known to be
+	// fixed.
+	RunDuration time.Duration `json:"run_duration_ns,omitempty"`
 	// WeightCap is the most samples that count in the round's mean. It and Clipping are set once the update is masked.
 	WeightCap uint64                `json:"weight_cap,omitempty"`
 	Clipping  *workstation.Clipping `json:"clipping,omitempty"`

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -436,7 +437,7 @@ func TestUpdatesOfUnservedStudiesAreRemoved(t *testing.T) {
 		requireNoError(t, os.MkdirAll(filepath.Join(study.getExchangePath(), "run-1"), 0o700))
 		requireNoError(t, os.WriteFile(study.getHeldUpdatePath(), nil, 0o600))
 	}
-	requireNoError(t, root.removeUnservedUpdates([]Options{{Study: "skin"}}))
+	requireNoError(t, root.removeUnservedUpdates([]Options{{Study: "skin"}}, heldUpdateKey{}, slog.Default()))
 	for name, isExpected := range map[string]bool{"": false, "lung": false, "skin": true} {
 		study := root.GetStudyDirectory(name)
 		for _, path := range []string{study.getHeldUpdatePath(), filepath.Join(study.getExchangePath(), "run-1")} {
@@ -445,6 +446,21 @@ func TestUpdatesOfUnservedStudiesAreRemoved(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAgentOfAnotherStudyKeepsTheUpdateOfARepetition(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster, stops := startRepetition(t)
+		stops[0]()
+		ctx, cancel := context.WithTimeout(t.Context(), shortTimeout/8)
+		defer cancel()
+		requireNoError(t, Run(ctx, Options{
+			Directory: cluster.getDirectory(0), Study: "count", Stdout: io.Discard, Stderr: io.Discard,
+			listen: cluster.newTrainerListener(0),
+		}))
+		cluster.startAgent(0)
+		cluster.waitForRecord(0, 2, workstation.OutcomeFinalized, "")
+	})
 }
 
 func FuzzDecodeHeldUpdate(f *testing.F) {

@@ -93,6 +93,7 @@ func (agent *agent) runRound(ctx context.Context, round *workstation.Round, earl
 		Outcome: workstation.OutcomeUnknown, ReportedSampleCount: agent.reportedSampleCount,
 		PendingRounds: agent.backlog.listRounds(), PreviousRound: agent.lastRecordedRound,
 		UncheckedRounds: uncheckedRounds, OtherRoundCount: round.GetNumber() - round.GetPreviousRound() - 1,
+		RunDuration: agent.getRunDuration(round.Task),
 	}
 	if round.GetTaskNumber() != record.Round {
 		record.TaskNumber = round.GetTaskNumber()
@@ -228,7 +229,7 @@ func (work *participation) contribute() error {
 		}
 	} else if work.held == nil {
 		var err error
-		hasReturned, work.releaseTrainer, err = work.reserveTrainer(work.roundContext, work.round.Task)
+		hasReturned, work.releaseTrainer, err = work.reserveTrainer(work.roundContext, work.round)
 		if err != nil {
 			return work.newFailure(OutcomeAbsent, err.Error())
 		}

@@ -62,12 +62,13 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := options.Directory.removeUnservedUpdates(studies); err != nil {
+	heldKey := shared.Key.DeriveSecret(heldUpdateKeyLabel)
+	if err := options.Directory.removeUnservedUpdates(studies, heldKey, shared.Logger); err != nil {
 		shared.Logger.Warn("cannot remove the updates of a study that is not served", "error", err)
 	}
 	var slots *trainerSlots
 	if len(studies) > configuration.MaxRunningTrainers {
-		slots = newTrainerSlots(configuration.MaxRunningTrainers)
+		slots = newTrainerSlots(configuration.MaxRunningTrainers, configuration.AllowsTrainerOverlap)
 	}
 	var agents []*agent
 	for index, study := range studies {
@@ -116,6 +117,7 @@ func (agent *agent) serveStudy(ctx context.Context) (err error) {
 	defer agent.trainer.close()
 	defer agent.slots.withdraw(agent.Study)
 	agent.loadHeldUpdate()
+	agent.loadAdvanceResult()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {
 		return agent.Directory.saveConflict(err)
 	}
@@ -176,6 +178,9 @@ func newAgent(options Options, clientConfig workstation.Config) (*agent, error) 
 	options.Directory = root.GetStudyDirectory(options.Study)
 	clientConfig.Study = options.Study
 	clientConfig.SaveTrust = options.saveTrust
+	if options.isDirectoryOwner {
+		clientConfig.DownloadDirectory = options.Directory.getDownloadsPath()
+	}
 	clientConfig.RelatedTrust = root.readLatestTrust(options.Study)
 	if options.Study != "" {
 		clientConfig.Logger = clientConfig.Logger.With("study", options.Study)

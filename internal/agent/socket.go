@@ -107,6 +107,11 @@ func (trainer *socketTrainer) changeState(change func()) {
 	trainer.mutex.Lock()
 	defer trainer.mutex.Unlock()
 	change()
+	trainer.announceChange()
+}
+
+// announceChange needs the mutex.
+func (trainer *socketTrainer) announceChange() {
 	close(trainer.changed)
 	trainer.changed = make(chan struct{})
 }
@@ -178,3 +183,7 @@ func (trainer *socketTrainer) train(ctx context.Context, task task) (trained []b
 }
 
 func (*socketTrainer) waitUntilIdle() {}
+
+func (trainer *socketTrainer) accessTimer(access func(*runTimer)) {
+	trainer.changeState(func() { access(&trainer.timer) })
+}

@@ -35,6 +35,7 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 		http.Error(writer, "after_round: "+err.Error(), http.StatusBadRequest)
 		return
 	}
+	isInterruptible := request.FormValue("interruptible") == "true"
 	var fetched task
 	trainer.changeState(func() {
 		trainer.waitingCount++
@@ -47,6 +48,11 @@ func (trainer *socketTrainer) serveTask(writer http.ResponseWriter, request *htt
 	})
 	err = trainer.waitUntil(request.Context(), func() bool {
 		offered := trainer.assignment
+		if offered != nil && offered.round > afterRound && !isInterruptible && trainer.wouldCostTwoRounds(offered) {
+			afterRound = offered.round
+			offered.isWithheld = true
+			trainer.announceChange()
+		}
 		if offered == nil || offered.isAnswered || offered.needsSlot || offered.round <= afterRound {
 			return false
 		}

@@ -16,13 +16,13 @@ const exitTimeout = 5 * time.Second
 func (trainer *socketTrainer) holdSlotWhilePresent(ctx context.Context, offered *assignment) error {
 	request := offered.slotRequest
 	for ctx.Err() == nil && trainer.waitUntil(ctx, func() bool { return trainer.isPresent(offered) }) == nil {
-		deadline, err := request.acquire(ctx)
+		deadline, release, err := request.acquire(ctx)
 		if err != nil {
 			return err
 		}
 		trainer.changeState(func() { offered.deadline, offered.needsSlot = deadline, false })
 		trainer.waitForExit(ctx, offered)
-		request.slots.release()
+		release()
 		if ctx.Err() == nil {
 			request.slots.withdraw(request.source.GetStudy())
 		}

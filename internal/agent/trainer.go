@@ -32,6 +32,10 @@ type task struct {
 	// isInAdvance, it holds the earliest end of check-in.
 	uploadDeadline *atomic.Pointer[time.Time]
 	isInAdvance    bool
+	// nextUploadDeadline is that of the study's next task, if this one isInAdvance and its round gets no result.
+	nextUploadDeadline time.Time
+	// firstRunLimit is the training time if trackFirstRun applies, and else 0. A longer run has hung.
+	firstRunLimit time.Duration
 }
 
 // trainer turns a global model into a trained one. The agent calls it from one goroutine.
@@ -45,6 +49,10 @@ type trainer interface {
 	waitUntilIdle()
 	// reportOutcome follows the saved outcome of a task, or its withdrawal. Only the first call after train counts.
 	reportOutcome(use resultUse)
+	// restoreResult takes what an earlier process has accepted for the task with number. reportOutcome follows.
+	restoreResult(number uint64, trained []byte)
+	// accessTimer may be called during train.
+	accessTimer(access func(*runTimer))
 	close()
 }
 

@@ -19,6 +19,7 @@ func startTwoStudies(t *testing.T, lungTime, heartTime string) *studyCluster {
 	cluster.createStudy(membership.Plan{Name: "lung"}, map[string]string{"training_time": lungTime}, nil, 0, 1, 2)
 	cluster.createStudy(membership.Plan{Name: "heart"}, map[string]string{"training_time": heartTime}, nil, 0, 1, 2)
 	for index := range 3 {
+		cluster.forbidTrainerOverlap(index)
 		cluster.appendConfig(index, "[studies.lung]\n[studies.heart]\n")
 		cluster.startStudyAgent(index, Options{})
 	}

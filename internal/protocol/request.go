@@ -88,7 +88,13 @@ const (
 	ListStudies
 	// CheckArtifact tells a light gateway whether Study retains the artifact with Digest. The response is empty.
 	CheckArtifact
+	// ListEnrollments returns the Workstations of the gateway's own hospital to one of them, or none if they exceed
+	// MaxListedEnrollments. Opening.EnrollmentDigests certifies them.
+	ListEnrollments
 )
+
+// MaxListedEnrollments keeps the answer to ListEnrollments within ResponseLimits.
+const MaxListedEnrollments = 8192
 
 // The answer to GetEntries ends with the entry that reaches either limit.
 const (
@@ -191,6 +197,8 @@ type Response struct {
 	Studies       []StudyStatus        `cbor:",omitempty"`
 	Proofs        []auditlog.Proof     `cbor:",omitempty"`
 	Head          *BatchCertificate    `cbor:",omitempty"`
+	// Workstations answers ListEnrollments.
+	Workstations []membership.Workstation `cbor:",omitempty"`
 	// HasNewGateways replaces the answer if a later round has other gateways than Request.KnownGateways.
 	HasNewGateways bool `cbor:",omitempty"`
 	// Body travels after the header, as the frame's raw bytes.

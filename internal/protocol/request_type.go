@@ -61,6 +61,7 @@ var requestTypes = map[Operation]requestType{
 	ListModels:       {scalarLimits, func(r *Request) []any { return []any{&r.Round, &r.Study} }},
 	GetTask:          {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest, &r.Start, &r.Round} }},
 	ListStudies:      {scalarLimits, func(r *Request) []any { return []any{&r.StudyName, &r.KnownGateways} }},
+	ListEnrollments:  {scalarLimits, func(*Request) []any { return nil }},
 	CheckArtifact:    {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest} }},
 
 	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},

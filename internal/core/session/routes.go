@@ -66,6 +66,8 @@ var routes = map[protocol.Operation]route{
 	protocol.GetStatus:     {roleEnrolledKey, NeedsNothing, query, (*Request).answerStatus, nil},
 	protocol.ReportFailure: {roleWorkstation, NeedsLedger, noQuery, (*Request).recordFailureReport, nil},
 
+	protocol.ListEnrollments: {roleWorkstation, NeedsRoles, noQuery, (*Request).answerEnrollments, nil},
+
 	protocol.GetProofs:          {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerProofs},
 	protocol.GetHead:            {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerHead},
 	protocol.GetProvenEntries:   {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerProvenEntries},

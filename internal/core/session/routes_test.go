@@ -94,7 +94,7 @@ func TestEachOperationAdmitsOnlyItsCallers(t *testing.T) {
 			[]protocol.Operation{protocol.GetArtifact}},
 		{"own remote", "own", []protocol.Operation{
 			protocol.SubmitCheckIn, protocol.BeginUpload, protocol.FinishUpload, protocol.Countersign,
-			protocol.GetReceipt, protocol.ReportFailure,
+			protocol.GetReceipt, protocol.ReportFailure, protocol.ListEnrollments,
 		}},
 		{"member standby", "", []protocol.Operation{
 			protocol.GetProofs, protocol.GetProvenEntries, protocol.GetHead, protocol.CheckArtifact,

@@ -188,6 +188,7 @@ var operations = map[string]protocol.Operation{
 	"CheckArtifact":    protocol.CheckArtifact,
 	"ListModels":       protocol.ListModels,
 	"ReportFailure":    protocol.ReportFailure,
+	"ListEnrollments":  protocol.ListEnrollments,
 
 	"SubmitMemberAction": protocol.SubmitMemberAction,
 	"GetProvenEntries":   protocol.GetProvenEntries,

@@ -104,6 +104,14 @@ func (session *Session) answerRequest(request *protocol.Request, body []byte) *p
 		return &protocol.Response{Body: bytes.Clone(ledger.Model)}
 	case protocol.GetGovernance, protocol.ListModels:
 		return &protocol.Response{}
+	case protocol.ListEnrollments:
+		response := &protocol.Response{}
+		for _, workstation := range ledger.workstations {
+			if session.enrollment != nil && workstation.Hospital == session.enrollment.Hospital {
+				response.Workstations = append(response.Workstations, workstation)
+			}
+		}
+		return response
 	case protocol.GetCheckpoint:
 		return &protocol.Response{Checkpoint: ledger.checkpoint}
 	case protocol.GetEntries:
