@@ -17,7 +17,7 @@ def test_only_an_unanswered_task_is_excluded(module: str, tmp_path: Path, monkey
     offered_rounds = iter([1, 1, 2, 2, 3])
     trained_rounds = []
 
-    def fetch_task(_: Path, after_round: int, __: float) -> tuple[fedledger.Task, bool]:
+    def fetch_task(_: Path, after_round: int, *__: object) -> tuple[fedledger.Task, bool]:
         round_number = next(number for number in offered_rounds if number > after_round)
         return fedledger.Task(round_number, 0, 0, model, lambda _: fedledger.Outcome("unknown")), round_number == 3
 

@@ -133,6 +133,9 @@ else:
 """
 WORKER_SCRIPT = """
 import concurrent.futures, multiprocessing, os, pathlib, subprocess, sys
+
+if sys.argv[2] == "shell" and "WORKER_IDS" not in os.environ:
+    subprocess.Popen(["sleep", "600"])  # It precedes the import.
 import fedledger
 
 def train(task):

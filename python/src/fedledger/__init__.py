@@ -9,11 +9,11 @@ The package talks only to the agent on this machine, which verifies the model an
 """
 
 from fedledger._format import Array
+from fedledger._loop import receive_tasks
 from fedledger._model import Tensors, load_arrays, load_state_dict, save_model
 from fedledger._random import seed_generators
 from fedledger._runner import run_trainer
 from fedledger._task import Outcome, Task
-from fedledger._transport import receive_tasks
 
 __all__ = [
     "Array",

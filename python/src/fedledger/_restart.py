@@ -5,6 +5,7 @@ worker that has ended. It therefore imports only the standard library.
 """
 
 import ctypes
+import gc
 import multiprocessing
 import os
 import signal
@@ -45,8 +46,19 @@ def _list_inherited_children() -> set[int]:
     if os.name != "posix" or multiprocessing.parent_process() is not None:
         return set()
     children = {child_id for child_id, parent_id in _read_parent_ids().items() if parent_id == os.getpid()}
-    return children - {worker.pid for worker in multiprocessing.active_children()}
+    # The program may have started processes before it imports this package.
+    objects = gc.get_objects() if children else []
+    started_ids = {item.pid for item in objects if issubclass(type(item), subprocess.Popen) and hasattr(item, "pid")}
+    return children - started_ids - {worker.pid for worker in multiprocessing.active_children()}
 
+
+if __name__ == "__main__":
+    # The watchdog of the global lock has prepared nothing, and its thread has blocked all signals.
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, [])
+    os.chdir(sys.argv.pop(1))
 
 _IMPORT_DIRECTORY = Path.cwd()
 _INHERITED_CHILDREN = _list_inherited_children()
@@ -54,15 +66,20 @@ _INHERITED_CHILDREN = _list_inherited_children()
 
 def restart_process() -> None:
     """Replace this process. Any thread may call it."""
-    options = find_start_options()
-    os.chdir(options["cwd"])
-    os.environ.update(options["env"])
-    os.environ[_INHERITED_VARIABLE] = " ".join(map(str, [os.getpid(), *_INHERITED_CHILDREN]))
+    arguments, environment = find_restart_command()
     # A fork server exits as soon as its pipe closes, which would orphan its workers.
     _set_subreaper(True)
     # A timer outlasts its handler, and would end the next image.
     signal.setitimer(signal.ITIMER_REAL, 0)
-    os.execv(sys.executable, [sys.executable, "-P", "-S", __file__, *sys.orig_argv[1:]])
+    os.execve(sys.executable, arguments, environment)
+
+
+def find_restart_command() -> tuple[list[str], dict[str, str]]:
+    """Return the arguments and the environment that run this file."""
+    options = find_start_options()
+    inherited = " ".join(map(str, [os.getpid(), *_INHERITED_CHILDREN]))
+    arguments = [sys.executable, "-P", "-S", __file__, str(options["cwd"]), *sys.orig_argv[1:]]
+    return arguments, options["env"] | {_INHERITED_VARIABLE: inherited}
 
 
 def has_command_line() -> bool:
@@ -128,6 +145,7 @@ def _end_descendants() -> None:
 
 
 if __name__ == "__main__":
+    _set_subreaper(True)
     _end_descendants()
     _set_subreaper(False)
     os.execv(sys.executable, [sys.executable, *sys.argv[1:]])

@@ -1,6 +1,5 @@
 """A training loop in which each failure costs one round."""
 
-import functools
 import logging
 import multiprocessing
 import os
@@ -15,10 +14,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 
+from fedledger._lock_watchdog import IS_SUPPORTED, LockWatchdog
 from fedledger._restart import has_command_line, restart_process
 from fedledger._signals import StopSignals, watch_stop_signals
 from fedledger._task import Outcome, Task
 from fedledger._transport import (
+    MISSED_TASK_TARGET,
+    ROUND_END_TARGET,
     AgentError,
     StudyEndedError,
     fetch_task,
@@ -168,6 +170,10 @@ class _Run:
     is_last: bool
     socket_path: Path
     restart_timeout: float | None
+    is_interruptible: bool = True
+    """False for the body of a loop, which no exception can leave without ending the loop."""
+    restart_environment: dict[str, str] = field(default_factory=dict)
+    watchdog: LockWatchdog | None = None
     is_interruption_pending: bool = False
     previous_handler: Callable[[int, FrameType | None], object] | int = signal.SIG_DFL
     finished: threading.Event = field(default_factory=threading.Event)
@@ -177,14 +183,27 @@ class _Run:
         # Schedulers and frameworks use SIGUSR1 and SIGUSR2. SIGURG is ignored by default, so one that is still in
         # transit after the run or a restart has no effect.
         self.previous_handler = signal.signal(signal.SIGURG, self._handle_signal) or signal.SIG_DFL
-        # The task must not refer to this object, or only the garbage collector would free its model.
-        self.task._send_file = functools.partial(_send_file, self.task._send_file, self.sending)
         try:
-            threading.Thread(target=self._watch_round, daemon=True).start()
+            self.start_watching()
             train(self.task)
         finally:
             self.finished.set()
             signal.signal(signal.SIGURG, self.previous_handler)
+
+    def start_watching(self) -> None:
+        """Start the threads, which end once `finished` is set."""
+        task = self.task
+        available_seconds = task.deadline - time.time()
+        if self.restart_timeout is not None and IS_SUPPORTED and has_command_line():
+            self.watchdog = LockWatchdog(
+                self.socket_path, self.restart_timeout, self.finished, self.restart_environment
+            )
+            earliest_end = 0 if self.is_interruptible else task.deadline
+            self.watchdog.set_request(ROUND_END_TARGET.format(task.round_number), earliest_end)
+        # The task must not refer to this object, or only the garbage collector would free its model.
+        next_target = "" if self.is_last else MISSED_TASK_TARGET.format(task.round_number)
+        task._send_file = _Sender(task._send_file, self.sending, self.watchdog, next_target, available_seconds)
+        threading.Thread(target=self._watch_round, daemon=True).start()
 
     def _handle_signal(self, number: int, frame: FrameType | None) -> None:
         if not self.is_interruption_pending:
@@ -204,9 +223,13 @@ class _Run:
             if self.is_last or self.finished.wait(available_seconds):
                 return
             wait_for_missed_task(self.socket_path, self.task.round_number)
-            if has_study_ended(self.socket_path):
-                return
-        self.is_interruption_pending = True
+        elif not self.is_interruptible and self.finished.wait(self.task.deadline - time.time()):
+            return  # The task may have been withdrawn from a punctual loop.
+        if (self.task._is_sent or not self.is_interruptible) and has_study_ended(self.socket_path):
+            if self.watchdog is not None:
+                self.watchdog.set_request("")
+            return
+        self.is_interruption_pending = self.is_interruptible
         started_at = time.monotonic()
         while not self.finished.is_set():
             if self.is_interruption_pending:
@@ -215,17 +238,28 @@ class _Run:
                 return
             if self.restart_timeout is not None and time.monotonic() - started_at >= self.restart_timeout:
                 _LOGGER.error("the training of round %d cannot be interrupted; restarting", self.task.round_number)
+                os.environ.update(self.restart_environment)
                 restart_process()
 
 
-def _send_file(
-    send_file: Callable[[list[memoryview]], Outcome], sending: threading.Event, parts: list[memoryview]
-) -> Outcome:
-    sending.set()
-    try:
-        return send_file(parts)
-    finally:
-        sending.clear()
+@dataclass
+class _Sender:
+    """Wraps `Task._send_file`, and then lets the watchdog wait `work_seconds` and for `next_target`."""
+
+    send_file: Callable[[list[memoryview]], Outcome]
+    sending: threading.Event
+    watchdog: LockWatchdog | None
+    next_target: str
+    work_seconds: float
+
+    def __call__(self, parts: list[memoryview]) -> Outcome:
+        self.sending.set()
+        try:
+            return self.send_file(parts)
+        finally:
+            self.sending.clear()
+            if self.watchdog is not None:
+                self.watchdog.set_request(self.next_target, time.time() + self.work_seconds)
 
 
 def _is_importing(frame: FrameType | None) -> bool:

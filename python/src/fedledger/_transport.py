@@ -23,6 +23,8 @@ _LOGGER = logging.getLogger("fedledger")
 _RECONNECT_DELAY_SECONDS = 0.2
 _DISCONNECTION_ERRORS = (ConnectionError, FileNotFoundError, http.client.HTTPException)
 _MAX_SOCKET_PATH_BYTES = 103
+ROUND_END_TARGET = "/v1/rounds/{}/end"
+MISSED_TASK_TARGET = "/v1/task/end?after_round={}"
 
 
 class AgentError(RuntimeError):
@@ -34,15 +36,7 @@ class StudyEndedError(Exception):
 
 
 def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_timeout: float = 300) -> Iterator[Task]:
-    """Yield the task of each round, up to the agent's last one or the end of the study.
-
-    Without `directory`, a command that the agent started gets the one task of its round. Any other process connects
-    to the agent of `directory`, by default $FEDLEDGER_DIRECTORY or the current one. It reconnects when the agent
-    restarts, and raises ConnectionError if there is none for `connect_timeout` seconds. The directory of a study is
-    `studies/NAME` inside the workstation's.
-
-    It yields nothing in a worker of multiprocessing that imports a script without a `__main__` guard.
-    """
+    """Yield the tasks of `fedledger.receive_tasks`, and leave their runs unwatched."""
     if is_worker_starting():
         return
     socket_path = find_socket_path(directory)
@@ -66,7 +60,7 @@ def receive_tasks(directory: str | os.PathLike[str] | None = None, *, connect_ti
     after_round, is_last = 0, False
     while not is_last:
         try:
-            task, is_last = fetch_task(socket_path, after_round, connect_timeout)
+            task, is_last = fetch_task(socket_path, after_round, connect_timeout, False)
         except StudyEndedError:
             return
         yield task
@@ -104,13 +98,13 @@ def report_failure(socket_path: Path, round_number: int, reason: str) -> None:
 def wait_for_round_end(socket_path: Path, round_number: int) -> None:
     """Wait until the agent expects no update for the round. An agent that stops loses the round too."""
     with suppress(*_DISCONNECTION_ERRORS):
-        _send_request(_connect(socket_path), "GET", f"/v1/rounds/{round_number}/end")
+        _send_request(_connect(socket_path), "GET", ROUND_END_TARGET.format(round_number))
 
 
 def wait_for_missed_task(socket_path: Path, after_round: int) -> None:
     """Wait until the task of a later round has ended, or the agent has stopped."""
     with suppress(*_DISCONNECTION_ERRORS):
-        _send_request(_connect(socket_path), "GET", f"/v1/task/end?after_round={after_round}")
+        _send_request(_connect(socket_path), "GET", MISSED_TASK_TARGET.format(after_round))
 
 
 def has_study_ended(socket_path: Path) -> bool:
@@ -151,12 +145,15 @@ def _write_output(path: Path, parts: Iterable[memoryview]) -> Outcome:
     return Outcome("unknown", "the agent submits the update when this command exits")
 
 
-def fetch_task(socket_path: Path, after_round: int, connect_timeout: float) -> tuple[Task, bool]:
+def fetch_task(
+    socket_path: Path, after_round: int, connect_timeout: float, is_interruptible: bool = True
+) -> tuple[Task, bool]:
     """Return the next task, and whether it is the agent's last one."""
+    target = f"/v1/task?interruptible={json.dumps(is_interruptible)}&after_round="
     while True:
         connection = _connect_with_retries(socket_path, connect_timeout)
         try:
-            headers, model = _send_request(connection, "GET", f"/v1/task?after_round={after_round}")
+            headers, model = _send_request(connection, "GET", f"{target}{after_round}")
         except _DISCONNECTION_ERRORS:
             after_round = 0  # A restarted agent offers a round again only if it needs a new update for it.
             time.sleep(_RECONNECT_DELAY_SECONDS)

@@ -1,0 +1,67 @@
+"""A hang in a loop, or while the global lock is held, costs one round; `fedledger` must be on PATH."""
+
+import json
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+
+import fedledger
+from founded_consortium import found_consortium, start_process
+
+TRAINER_SCRIPT = """
+import ctypes, signal, sys, time
+import fedledger
+
+def hold_lock(seconds):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])
+    ctypes.PyDLL(None).sleep(seconds)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGURG])
+
+def train(task):
+    if starts:
+        task.save_state("starts", (task.load_state("starts") or b"") + starts.pop())
+    if task.round_number == 1:
+        exec(sys.argv[3])
+    task.send([task.get_arrays()["head"] + 1], sample_count=10)
+    if task.round_number == 1:
+        exec(sys.argv[4])
+
+starts = [b"+"]
+if sys.argv[2] == "loop":
+    for task in fedledger.receive_tasks(sys.argv[1], restart_timeout=1):
+        train(task)
+else:
+    fedledger.run_trainer(train, sys.argv[1], restart_timeout=1)
+"""
+
+
+def test_hang_costs_one_round(tmp_path: Path) -> None:
+    # A key holds the interface and the statements before and after `send` in round 1. Its value holds the rounds
+    # without credit, and the number of the script's starts.
+    expected = {
+        ("loop", "pass", "pass"): ([], 1),
+        ("loop", "hold_lock(5)", "pass"): ([], 1),
+        ("run_trainer", "hold_lock(5)", "pass"): ([], 1),
+        ("run_trainer", "pass", "hold_lock(5)"): ([], 1),
+        ("loop", "time.sleep(600)", "pass"): ([1], 2),
+        ("loop", "pass", "time.sleep(600)"): ([2], 2),
+        ("loop", "hold_lock(600)", "pass"): ([1], 2),
+        ("run_trainer", "hold_lock(600)", "pass"): ([1], 2),
+        ("run_trainer", "pass", "hold_lock(600)"): ([2], 2),
+    }
+    fedledger.save_model({"head": np.zeros(3)}, tmp_path / "model")
+    actual = {}
+    with found_consortium(tmp_path / "model", len(expected), "submit_timeout=12s") as directories, ExitStack() as stack:
+        agents = []
+        for directory, arguments in zip(directories, expected, strict=True):
+            command = ["fedledger", "workstation", "run", "--directory", str(directory), "--last-round", "3"]
+            agents.append(stack.enter_context(start_process(*command)))
+            stack.enter_context(start_process(sys.executable, "-c", TRAINER_SCRIPT, str(directory), *arguments))
+        for agent, directory, arguments in zip(agents, directories, expected, strict=True):
+            assert agent.wait(timeout=180) == 0
+            records = [json.loads((directory / f"rounds/{number:09}.json").read_text()) for number in (1, 2, 3)]
+            lost_rounds = [record["round"] for record in records if "receipt" not in record]
+            actual[arguments] = lost_rounds, len((directory / "trainer/starts").read_bytes())
+    assert actual == expected
