@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [A wait for the trainer slot ends before it costs a round](trainer-overlap.md) | |
 | [The norm test's soundness for every vector](soundness-of-the-norm-test.md) | |
 | [Checks that had been loosened, skipped or changed](restored-checks.md) | |
 | [The figures of protocol 5](figures-of-protocol-5.md) | |
@@ -233,6 +234,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A restarted agent downloaded its model again](bug-restart-repeated-a-download.md) | |
+| [A restart discarded a result that was trained in advance](bug-restart-discarded-a-trained-result.md) | |
+| [Answering a query erased the held update of another study](bug-query-erased-a-held-update.md) | |
+| [Outcomes of missed rounds stayed `unknown` for good](bug-outcomes-stayed-unknown.md) | |
+| [A trainer could hang without a restart](bug-hangs-that-no-watcher-ended.md) | |
 | [`model check` accepted updates that the privacy policy refuses](bug-model-check-ignores-the-policy.md) | |
 | [Hospitals that had not accepted a policy aborted every round](bug-refusals-abort-every-round.md) | |
 | [`workstation status` counted a round that the paused study did not have, and no alert knew `max_epsilon`](bug-workstation-budget-was-misreported.md) | |
