@@ -40,17 +40,13 @@ SLOW_TESTS := TornLastWrite|RecordsMatchModel|NoDamagedFile|ViewOfARunningStore|
 # These tests run clusters of processes with real round deadlines, so they do not share the cores with the others.
 PROCESS_PACKAGES := /cmd/|/cli/demo$$
 # These tests run each scenario on one goroutine. The parallel code that they call has tests in its own packages.
-SEQUENTIAL_PACKAGES := /(ledger|gateway|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
-# These tests of package model repeat tiny updates thousands of times on one goroutine, each smaller than a chunk.
-SEQUENTIAL_TESTS := SmallVarianceIsResolved|ErrorOfEachTensorFollows|DoNotNameTheWorkstation|MeanOfAMetricIsUnbiased
-# A gateway shares only its uploads with other goroutines. The tests of their limit start none.
-CONCURRENT_GATEWAY_TESTS = $(shell grep -ho --exclude=upload_limit_test.go '^func Test[A-Za-z0-9]*' \
-	internal/core/gateway/upload*_test.go | cut -c6- | paste -sd '|')
+SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|quorumloss|simulation)$$
 # The timers of a synctest bubble share one context of the race detector, which can crash if two threads run them
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
-# One thread needs 20 minutes for the agent's tests, so each of these ranges of initials gets its own process.
+# One thread needs 20 minutes for the agent's tests or the gateway's, so each of these ranges of initials gets its own process.
 AGENT_TEST_INITIALS := A-D E-Q R-Z
+GATEWAY_TEST_INITIALS := A-E F-Q R S-Z
 # These tests take minutes under the race detector, and have no real deadlines.
 COMPUTE_PACKAGES := /(model|round|node|aggregator|light|pacing)$$
 RACE_TEST = CGO_ENABLED=1 go test -race -vet=off -timeout $(TEST_TIMEOUT)
@@ -59,7 +55,7 @@ DIST_COMMIT = $(shell git describe --always --dirty --exclude '*')
 DIST_ROOT = $(DIST_DIRECTORY)/fedledger-$(DIST_COMMIT)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 .PHONY: help build run-tools simulator demo test test-go witness-tools test-changed test-quick test-mutations test-toolchains test-upgrade
-.PHONY: golden record-ledger lint lint-go vulnerabilities vulnerability-database cross race race-virtual-time race-compute race-real-time fuzz install dist clean
+.PHONY: golden record-ledger lint lint-go vulnerabilities vulnerability-database cross race race-virtual-time race-compute race-gateway race-real-time fuzz install dist clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -116,7 +112,7 @@ test-toolchains: ## Test the kernels and formats, and replay the stored ledger, 
 record-ledger: ## Record the stored ledger again, after an intended change of the execution rules
 	go test ./internal/testing/replay -count 1 -run TestRecordLedger -record
 
-race: race-virtual-time race-compute race-real-time ## Run the tests of concurrent code under the race detector (needs a C compiler)
+race: race-virtual-time race-compute race-gateway race-real-time ## Run the tests of concurrent code under the race detector (needs a C compiler)
 
 race-virtual-time:
 	printf '%s\n' '$(filter-out ./internal/agent/,$(VIRTUAL_TIME_DIRECTORIES))' \
@@ -124,14 +120,17 @@ race-virtual-time:
 		xargs -L 1 -P 4 env $(RACE_TEST) -cpu 1 -parallel 2 -skip Soak
 
 race-compute:
-	$(RACE_TEST) -skip '$(SEQUENTIAL_TESTS)' $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
-	$(RACE_TEST) ./internal/core/gateway -run '$(CONCURRENT_GATEWAY_TESTS)'
+	$(RACE_TEST) $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
+
+race-gateway:
+	printf '%s\n' $(foreach initials,$(GATEWAY_TEST_INITIALS),'^(Test|Fuzz)[$(initials)]') | \
+		xargs -L 1 -P 4 env $(RACE_TEST) ./internal/core/gateway -run
 
 # The tests of fedledger-bench only run binaries that they build without the detector. The auditor's random histories
 # are sequential, apart from the replay that its other tests cover.
 race-real-time: witness-tools
 	$(RACE_TEST) -skip RandomHistories \
-		$$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)|$(COMPUTE_PACKAGES)|$(PROCESS_PACKAGES)' | \
+		$$(go list ./... | grep -Ev '/gateway$$|$(SEQUENTIAL_PACKAGES)|$(COMPUTE_PACKAGES)|$(PROCESS_PACKAGES)' | \
 		grep -Fxv "$$(go list $(VIRTUAL_TIME_DIRECTORIES))")
 	$(RACE_TEST) $$(go list ./... | grep -E '$(PROCESS_PACKAGES)' | grep -v '/fedledger-bench$$')
 	$(RACE_TEST) ./internal/agent ./internal/testing/simulation -run 'Soak|RoundsWithoutFaults|SeedReplaysExactly'

@@ -7,6 +7,7 @@ A model's reading of the tests' history listed these. The checks of sealing, upl
 | The runner's wait for a standby | It exempted one whose validator withholds data, and one behind a partition that never heals | The first exemption is gone, with its bug. The second stays: that standby reaches no other hospital, and its validator is exempt for the same reason |
 | The log-rank test's replicates | They kept fixed seeds, because seeds from the release gave 1 rejection of 200 in a test that needs 2 | The seeds follow from the release, also for the test's interval. The test has the same limits of 1% and 10%, in 2,000 trials, and counts 47. At that level, 200 trials fall below 2 in one run of 20 |
 | The simulation with a `submit_timeout` of 1 s | It required credit for a workstation that had trained for the whole phase, so any change of the order of events could fail it | Seed 95 of 300 showed it, with 998.8 ms. Training now leaves two message delays. No other draw changes, and every receipt is still required |
+| The race detector | It skipped most tests of `core/gateway`, and five of `model` | It runs them, and found no race. They take 31 and 3 core-minutes, so the gateway's have four processes |
 | The sweep of failures at 100 million parameters | It needs `-large-model-sweep` | Its 248 cases passed at e9f50bfd, in 35 core-minutes. CI runs the sweep with 200,000 parameters |
 | The vulnerability scan | It passed when its database was unreachable | It fails, and CI reports `NOT RUN`. **No scan against the real database has run yet** |
 | The toolchain | `make` fell back to a Go without security fixes, with a warning | It fails, and names `GOTOOLCHAIN=local` |

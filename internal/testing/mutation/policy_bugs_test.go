@@ -27,8 +27,8 @@ var policyBugs = []bug{{
 	original: "return isFound", replacement: "return isFound || true",
 	detectors: []string{"governance.TestHospitalCannotChangeTheCohortAlone"},
 }, {
-	name: "cohort: a clipped update is sent", file: "../workstation/privacy.go",
-	original: "settings.Privacy != membership.PrivacyCohort", replacement: "settings.Privacy != \"\"",
+	name: "cohort: a clipped update is sent", file: "../workstation/mask.go",
+	original: " settings.CheckClipping(clipping),", replacement: "",
 	detectors: []string{"../workstation.TestCohortRefusesAClippedUpdate"},
 }, {
 	name: "policy: a vote accepts for every hospital", file: "membership/acceptance.go",
