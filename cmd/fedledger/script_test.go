@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "fedledger" || len(os.Args) > 1 && os.Args[1] == "gateway" {
 		main()
 	}
+	if filepath.Base(os.Args[0]) == garbageCommand {
+		sendGarbage(os.Args[1], os.Args[2])
+	}
 	os.Exit(m.Run())
 }
 
@@ -70,13 +73,20 @@ func reservePortRange(t *testing.T) uint16 {
 // It ends every process that the script started.
 func runScript(t *testing.T, script string) (directory string) {
 	t.Helper()
+	return runScriptWithTimeout(t, script, scriptTimeout)
+}
+
+func runScriptWithTimeout(t *testing.T, script string, timeout time.Duration) (directory string) {
+	t.Helper()
 	directory, binaryDirectory := t.TempDir(), t.TempDir()
 	executable, err := os.Executable()
 	requireNoError(t, err)
-	requireNoError(t, os.Symlink(executable, filepath.Join(binaryDirectory, "fedledger")))
+	for _, name := range []string{"fedledger", garbageCommand} {
+		requireNoError(t, os.Symlink(executable, filepath.Join(binaryDirectory, name)))
+	}
 	output, err := os.Create(filepath.Join(directory, "script.log"))
 	requireNoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	script = watchdogScript + "PS4='+ ${SECONDS}s '; set -x\n" + script
 	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)

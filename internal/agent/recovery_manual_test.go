@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 // Each study has its own receipts and conflict file, and a conflict in one study stops the whole agent.
@@ -37,6 +35,5 @@ func TestRecoveryStepsCoverTheDirectoriesOfStudies(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, checkSteps(""))
-	knownissue.ExpectFailure(t, "the recovery steps omit the files of studies",
-		func() error { return checkSteps("lung") })
+	requireNoError(t, checkSteps("lung"))
 }
