@@ -29,12 +29,28 @@ edit_file clinic/config.toml "s/^dashboard_address = .*/dashboard_address = ''/"
 apply_change add-member clinic/request.json
 install_recent_genesis clinic
 fedledger gateway run --directory clinic >> clinic.log 2>&1 &
+echo $! > clinic.pid
 fedledger gateway status --directory clinic --wait
 add_workstation clinic ct
 fedledger hospital enroll clinic.csv --directory clinic --wait 2> enroll.txt
 grep 'by joining, the hospital accepts privacy=exact' enroll.txt
 start_workstation clinic-ct
 wait_until is_credited clinic-ct
+
+# So does one that is admitted again, beside the revoked workstations of its earlier membership.
+for name in clinic-ct clinic; do stop_process $name; done
+apply_change remove-hospital clinic
+init_hospital clinic-new clinic 8 --member
+apply_change add-member clinic-new/request.json
+install_recent_genesis clinic-new
+fedledger gateway run --directory clinic-new >> clinic-new.log 2>&1 &
+fedledger gateway status --directory clinic-new --wait
+rm clinic.csv
+add_workstation clinic mri
+fedledger hospital enroll clinic.csv --directory clinic-new --wait 2> enroll.txt
+grep 'by joining, the hospital accepts privacy=exact' enroll.txt
+start_workstation clinic-mri
+wait_until is_credited clinic-mri
 
 init_hospital west-new west 6
 install_recent_genesis west-new

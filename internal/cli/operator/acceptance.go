@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/cli/founding"
@@ -61,8 +62,14 @@ func (client *Client) AcceptOnJoining(ctx context.Context) (membership.Privacy, 
 		return "", err
 	}
 	policy := overview.Acceptance.Policy
-	if len(overview.Workstations) > 0 || overview.Acceptance.IsSigned() || policy.Privacy.CheckIsChoice() != nil ||
-		genesis.Membership.Settings.GetPolicy().Covers(policy) {
+	foundingPolicy := genesis.Membership.Settings.GetPolicy()
+	// A hospital that is admitted again has the revoked workstations of its earlier membership. After a founding with
+	// noise, the unsigned policy of such a hospital may instead be the result of an upgrade, which it has not accepted.
+	hasEnrolled := slices.ContainsFunc(overview.Workstations, func(workstation membership.Workstation) bool {
+		return !workstation.IsRevoked || foundingPolicy.Privacy == membership.PrivacyUndecided
+	})
+	if hasEnrolled || overview.Acceptance.IsSigned() || policy.Privacy.CheckIsChoice() != nil ||
+		foundingPolicy.Covers(policy) {
 		return "", nil
 	}
 	acceptance, err := client.signAcceptance(overview, policy)
