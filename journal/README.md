@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [The manual's procedures as tests](procedures-as-tests.md) | |
 | [A wait for the trainer slot ends before it costs a round](trainer-overlap.md) | |
 | [The norm test's soundness for every vector](soundness-of-the-norm-test.md) | |
 | [Checks that had been loosened, skipped or changed](restored-checks.md) | |
@@ -234,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A hospital that was admitted again accepted no policy](bug-readmitted-hospital-accepts-no-policy.md) | |
 | [A restarted agent downloaded its model again](bug-restart-repeated-a-download.md) | |
 | [A restart discarded a result that was trained in advance](bug-restart-discarded-a-trained-result.md) | |
 | [Answering a query erased the held update of another study](bug-query-erased-a-held-update.md) | |
