@@ -80,6 +80,9 @@ func newStudyShowCommand() *cobra.Command {
 			writeTerms(table, overview)
 			fmt.Fprintf(table, "state\t%s\nreleased rounds\t%s\nmodel\t%v\n",
 				summary.State, formatReleases(&summary), summary.Model)
+			if summary.LacksAnswer {
+				fmt.Fprintf(table, "answer\tnone; 'fedledger query result %s' says why\n", summary.Name)
+			}
 			if summary.Reason != "" {
 				fmt.Fprintf(table, "reason\t%s\n", summary.Reason)
 			}

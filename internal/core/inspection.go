@@ -26,8 +26,8 @@ type Inspection struct {
 	Membership *membership.Membership
 	// Snapshot has all studies. It is immutable, and nil at a light gateway.
 	Snapshot *round.Snapshot
-	// Tasks holds, at a light gateway, the latest known task of each joined study that has not ended.
-	Tasks []*protocol.Opening
+	// StudyRecords takes its place at a light gateway. It is empty for a moment after the first inspection.
+	StudyRecords []protocol.StudyRecord
 	// LoadArtifact reads the disk, and returns nil for an absent artifact. It is nil if Snapshot is.
 	LoadArtifact func(wire.Digest) []byte
 	// IsForeignRound reports a light gateway whose hospital has not joined the round's study. Membership is then that
@@ -53,11 +53,11 @@ type Inspection struct {
 	// EndedRounds holds the latest consecutive rounds whose participation is known, oldest first.
 	EndedRounds  []statistics.Participation
 	CurrentRound statistics.Participation
+	// EarlierRounds holds older ones: the latest published rounds of each study, oldest first.
+	EarlierRounds []statistics.Participation
 	// FailureReports holds the latest report of each of this hospital's workstations, by ID.
 	FailureReports map[uint32]protocol.FailureReport
 	OpenProposals  []governance.Proposal
-	// ClosedProposals holds the latest ones, oldest first. A light gateway knows none.
-	ClosedProposals []governance.Proposal
 }
 
 // IsPaused reports whether the ledger trains nothing.

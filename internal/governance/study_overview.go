@@ -38,6 +38,8 @@ type StudySummary struct {
 	State   string             `json:"state"`
 	// Reason explains StudyOutOfBudget, or StudyEnded for a query that the ledger has ended without a release.
 	Reason string `json:"reason,omitempty"`
+	// LacksAnswer marks a query that has ended without an answer.
+	LacksAnswer bool `json:"without_answer,omitempty"`
 	// Participation is that of the hospital.
 	Participation    string `json:"participation"`
 	ParticipantCount int    `json:"participant_count"`

@@ -218,7 +218,6 @@ func (light *Node) enterRound(fetched *answer) {
 	light.context = view.Context
 	light.access = nil
 	light.history.beginRound(light.Host.Now(), entry.Study, view, light.endedView)
-	light.history.log.addEntry(view.Domain.Round, fetched.Proof)
 	light.models.retained = nil // The first update of the round drops what the last one has left.
 	light.rollback = rollbackDetector{light: light, checkpoint: fetched.Proof.GetCheckpoint()}
 	saveRound(light.Store, roundRecord{

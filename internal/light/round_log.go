@@ -2,24 +2,19 @@ package light
 
 import (
 	"errors"
-	"maps"
-	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/core/statistics"
 )
 
-// roundLog implements core.LogReader with only the opening and the result of each of the latest rounds.
-type roundLog map[uint64][][]byte
-
-func (log roundLog) addEntry(roundNumber uint64, proof *auditlog.Proof) {
-	log[roundNumber] = append(slices.Clip(log[roundNumber]), []byte(proof.Entry))
-	maps.DeleteFunc(log, func(held uint64, _ [][]byte) bool { return held+statistics.HistoryRoundCount < roundNumber })
-}
+// roundLog implements core.LogReader with only the result of each round that a studyMonitor holds.
+type roundLog map[uint64]monitoredResult
 
 // ListRound implements core.LogReader.
 func (log roundLog) ListRound(roundNumber uint64) (start int64, entries [][]byte) {
-	return 0, log[roundNumber]
+	if result, isKnown := log[roundNumber]; isKnown {
+		entries = [][]byte{result.entry}
+	}
+	return 0, entries
 }
 
 // Prove implements core.LogReader.

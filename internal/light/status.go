@@ -23,13 +23,12 @@ type history struct {
 	// rounds holds the latest rounds that the process has followed. Their counts are those of the own hospital.
 	rounds         []protocol.RoundStatistics
 	participations *statistics.HistoryFetcher
-	log            roundLog
-	replacements   replacementTracker
+	monitor        studyMonitor
 	peerVersions   map[identity.PublicKey]int
 }
 
 func newHistory() history {
-	return history{log: roundLog{}, peerVersions: map[identity.PublicKey]int{}}
+	return history{monitor: newStudyMonitor(), peerVersions: map[identity.PublicKey]int{}}
 }
 
 // beginRound starts the record of view. ended is the view of the previous record, or nil.
@@ -39,7 +38,8 @@ func (history *history) beginRound(now time.Time, study membership.StudyID, view
 		last.ClosedAt = cmp.Or(last.ClosedAt, now)
 		last.EndedAt = now
 	}
-	history.participations.SetCurrentRound(view.Domain.Round)
+	history.monitor.beginRound(now, view.Domain.Round)
+	history.participations.SetCurrentRound(view.Domain.Round, history.monitor.isStudyEnded)
 	history.rounds = append(history.rounds[max(0, len(history.rounds)+1-retainedRoundCount):], protocol.RoundStatistics{
 		Round: view.Domain.Round, Study: study, OpenedAt: now, EligibleCount: view.CountExpected(view.Hospital),
 	})
@@ -65,17 +65,15 @@ func (history *history) update(light *Node) {
 		// The result of a round of a study without own workstations is worth no query.
 		if ended.Outcome == "" && (ended.Study == 0 || ended.EligibleCount > 0) {
 			if fetched := light.reader.readResult(ended.Round); fetched != nil {
-				result := fetched.value.(*auditlog.RoundResult)
-				ended.Outcome = result.Outcome
-				history.log.addEntry(ended.Round, fetched.Proof)
-				history.replacements.addResult(history.log[ended.Round], result)
+				ended.Outcome = fetched.value.(*auditlog.RoundResult).Outcome
+				history.monitor.addResult(fetched)
 			}
 		}
 		if ended.Outcome != "" && light.models.Has(view.Opening.Model) {
 			ended.ServedAt = cmp.Or(ended.ServedAt, now)
 		}
 	}
-	history.replacements.checkRounds(light)
+	history.monitor.update(light)
 }
 
 // handleReport also corrects the counts of each confirmed round, whose last events the gateway may have missed.
@@ -183,25 +181,21 @@ func (light *Node) GetStatus() *protocol.Status {
 
 // Inspect returns the gateway's current state.
 func (light *Node) Inspect() *core.Inspection {
+	light.history.monitor.inspectedAt = light.Host.Now()
 	inspection := &core.Inspection{
 		Status: light.GetStatus(), Membership: light.context.Membership,
-		Log:            maps.Clone(light.history.log),
+		Log:            maps.Clone(light.history.monitor.results),
+		StudyRecords:   light.history.monitor.records,
+		EarlierRounds:  light.history.participations.ListEarlierParticipations(),
 		EndedRounds:    light.history.participations.ListParticipations(),
 		FailureReports: maps.Clone(light.sessions.FailureReports),
-	}
-	for _, reference := range light.studies.references {
-		if held := light.studies.tasks[reference.Study]; held != nil {
-			inspection.Tasks = append(inspection.Tasks, held.value.(*study).opening)
-		}
 	}
 	if roles := light.roles; roles == nil {
 		// Monitoring describes the last one.
 		inspection.Status.Rounds = []protocol.RoundStatistics{{OpenedAt: inspection.Status.Time}}
 	} else {
 		inspection.CurrentRound = newParticipation(roles.view, roles.study)
-		light.history.replacements.requestCheck(light.Host.Now())
-		inspection.Models = append(slices.Clone(light.history.replacements.replaced),
-			protocol.RetainedModel{Digest: roles.view.Opening.Model})
+		inspection.Models = []protocol.RetainedModel{{Digest: roles.view.Opening.Model}}
 		inspection.IsForeignRound = roles.view.Opening.IsPublic
 		inspection.Evaluation = roles.view.Opening.Evaluation
 		if roles.timer != nil {

@@ -155,6 +155,7 @@ func TestMemberExportsEachStudyInEveryRound(t *testing.T) {
 	handler := dashboard.NewHandler(dashboard.Config{
 		Inspect: func(visit func(*core.Inspection)) { visit(fixture.member.Core.Inspect()) },
 	})
+	fixture.member.Core.Inspect() // The member fetches the records from then on.
 	openStudies := map[membership.StudyID]bool{}
 	for len(openStudies) < len(hospitalLists) && !t.Failed() {
 		fixture.RunFor(time.Second)

@@ -27,10 +27,10 @@ func (node *Node) Inspect() *core.Inspection {
 
 		GuiltyHospitals: slices.Clone(state.ListGuiltyHospitals()),
 		EndedRounds:     node.participations.ListParticipations(),
+		EarlierRounds:   node.participations.ListEarlierParticipations(),
 		CurrentRound:    statistics.NewParticipation(state),
 		FailureReports:  maps.Clone(node.sessions.FailureReports),
 		OpenProposals:   slices.Clone(state.Governance.ListOpenProposals()),
-		ClosedProposals: slices.Clone(state.Snapshot.Governance.Closed),
 
 		HasTooFewWorkstations: !state.HasEnoughWorkstations(),
 

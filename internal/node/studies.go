@@ -119,6 +119,16 @@ func (source *logSource) AnswerStudyList() {
 	source.request.Respond(response)
 }
 
+// AnswerStudyRecords waits for the requested round, so that the gateway gets no records of an earlier one.
+func (source *logSource) AnswerStudyRecords() {
+	state := source.node.state
+	if state.Domain.Round >= source.request.Round {
+		hospital := source.node.access.GetHospital(source.request.Key)
+		records := state.Snapshot.ListStudyRecords(hospital, protocol.MaxEndedStudyRecordCount)
+		source.request.Respond(&protocol.Response{StudyRecords: records})
+	}
+}
+
 func (source *logSource) FindArtifact() session.ArtifactReader {
 	if source.checkArtifactIsRetained() && source.node.artifacts.Has(*source.request.Digest) {
 		return source.node.artifacts

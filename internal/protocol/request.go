@@ -91,6 +91,8 @@ const (
 	// ListEnrollments returns the Workstations of the gateway's own hospital to one of them, or none if they exceed
 	// MaxListedEnrollments. Opening.EnrollmentDigests certifies them.
 	ListEnrollments
+	// ListStudyRecords waits for Round, and gives a light gateway StudyRecords.
+	ListStudyRecords
 )
 
 // MaxListedEnrollments keeps the answer to ListEnrollments within ResponseLimits.
@@ -195,6 +197,7 @@ type Response struct {
 	Outcome       *governance.Outcome  `cbor:",omitempty"`
 	Models        []ListedModel        `cbor:",omitempty"`
 	Studies       []StudyStatus        `cbor:",omitempty"`
+	StudyRecords  []StudyRecord        `cbor:",omitempty"`
 	Proofs        []auditlog.Proof     `cbor:",omitempty"`
 	Head          *BatchCertificate    `cbor:",omitempty"`
 	// Workstations answers ListEnrollments.

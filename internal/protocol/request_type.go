@@ -62,6 +62,7 @@ var requestTypes = map[Operation]requestType{
 	GetTask:          {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest, &r.Start, &r.Round} }},
 	ListStudies:      {scalarLimits, func(r *Request) []any { return []any{&r.StudyName, &r.KnownGateways} }},
 	ListEnrollments:  {scalarLimits, func(*Request) []any { return nil }},
+	ListStudyRecords: {scalarLimits, func(r *Request) []any { return []any{&r.Round} }},
 	CheckArtifact:    {scalarLimits, func(r *Request) []any { return []any{&r.Study, &r.Digest} }},
 
 	SubmitMemberAction: {PeerRequestLimits, func(r *Request) []any { return []any{&r.Payload, &r.Digest} }},

@@ -1,10 +1,12 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -43,6 +45,7 @@ func (view StudyView) Summarize(hospital string) governance.StudySummary {
 	summary.Budget = view.Membership.Settings.GetBudget(view.SpentRho)
 	summary.Uncharged = view.GetUncharged(&view.Membership.Settings)
 	summary.Reason = view.Membership.EndReason
+	summary.LacksAnswer = summary.IsQuery && view.Membership.IsEnded && !view.HasTrainedModel()
 	if summary.State == governance.StudyOutOfBudget {
 		summary.Reason = view.Membership.DescribeExhaustedBudget()
 	}
@@ -53,4 +56,9 @@ func (view StudyView) Summarize(hospital string) governance.StudySummary {
 		summary.DueUnixMillis = due.SinceUnixMillis + time.Duration(due.Delay).Milliseconds()
 	}
 	return summary
+}
+
+// HasTrainedModel reports whether the study retains the result of a round. For a query, that is its answer.
+func (view StudyView) HasTrainedModel() bool {
+	return slices.ContainsFunc(view.Models, func(retained protocol.RetainedModel) bool { return retained.IsTrained })
 }

@@ -63,6 +63,8 @@ func queryLocalValidator(ctx context.Context, directory string) (local localVali
 		local.studies = overview.Studies
 		if len(local.studies) == 1 {
 			local.studies[0].IsAborting = fetchIsAborting(ctx, client, overview.Round)
+		} else if len(local.studies) > 1 {
+			local.status.PrivacyObstacle = describeFoundingObstacle(overview, local.status.Hospital)
 		}
 	}
 	return local

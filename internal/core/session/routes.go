@@ -70,6 +70,7 @@ var routes = map[protocol.Operation]route{
 
 	protocol.GetProofs:          {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerProofs},
 	protocol.GetHead:            {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerHead},
+	protocol.ListStudyRecords:   {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerStudyRecords},
 	protocol.GetProvenEntries:   {roleLightGateway, NeedsRoles, query, nil, ValidatorSource.AnswerProvenEntries},
 	protocol.SubmitAction:       {roleOperator, NeedsLedger, noQuery, nil, ValidatorSource.AdvanceOperatorTask},
 	protocol.BeginModelUpload:   {roleOperator, NeedsLedger, noQuery, nil, ValidatorSource.AdvanceOperatorTask},

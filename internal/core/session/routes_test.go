@@ -98,6 +98,7 @@ func TestEachOperationAdmitsOnlyItsCallers(t *testing.T) {
 		}},
 		{"member standby", "", []protocol.Operation{
 			protocol.GetProofs, protocol.GetProvenEntries, protocol.GetHead, protocol.CheckArtifact,
+			protocol.ListStudyRecords,
 		}},
 		{"member operator", "", []protocol.Operation{protocol.GetGovernance, protocol.SubmitMemberAction}},
 		{"operator", "", []protocol.Operation{
@@ -135,7 +136,7 @@ func TestLightGatewayMayQueryOnlyReads(t *testing.T) {
 	expected := []protocol.Operation{
 		protocol.GetOpening, protocol.GetRoster, protocol.GetReceipt, protocol.GetResult, protocol.GetCheckpoint,
 		protocol.GetProvenEntries, protocol.ListModels, protocol.GetProofs, protocol.GetHead, protocol.GetStatus,
-		protocol.GetTask, protocol.ListStudies, protocol.CheckArtifact,
+		protocol.GetTask, protocol.ListStudies, protocol.CheckArtifact, protocol.ListStudyRecords,
 	}
 	for number := range 256 {
 		operation := protocol.Operation(number)

@@ -61,6 +61,7 @@ type ValidatorSource interface {
 	AnswerProofs()
 	AnswerProvenEntries()
 	AnswerHead()
+	AnswerStudyRecords()
 	AnswerArtifactCheck()
 	AnswerLossConfirmation()
 	AnswerGovernance()

@@ -1,10 +1,12 @@
 package statistics
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/store"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -17,6 +19,8 @@ type History struct {
 	records        store.Store
 	participations map[uint64]Participation
 	currentRound   uint64
+	// EarlierRounds lists rounds that a HistoryFetcher fetches however old they are.
+	EarlierRounds []uint64
 }
 
 // LoadHistory returns the history in records, which may be nil.
@@ -43,14 +47,21 @@ func (history *History) getFirstRound() uint64 {
 	return max(history.currentRound, HistoryRoundCount+1) - HistoryRoundCount
 }
 
-// SetCurrentRound drops the participations that are more than HistoryRoundCount rounds before roundNumber.
-func (history *History) SetCurrentRound(roundNumber uint64) {
+// SetCurrentRound drops the participations that are more than HistoryRoundCount rounds before roundNumber, except for
+// StudyRoundCount of each study that has not ended.
+func (history *History) SetCurrentRound(roundNumber uint64, isEnded func(membership.StudyID) bool) {
 	history.currentRound = roundNumber
-	heldCount := len(history.participations)
-	firstRound := history.getFirstRound()
-	maps.DeleteFunc(history.participations, func(held uint64, _ Participation) bool { return held < firstRound })
-	if history.records != nil && len(history.participations) < heldCount {
-		history.records.Write(new(store.Batch).DeleteRange(newParticipationKey(0), newParticipationKey(firstRound)))
+	isKept := history.findKeptRounds(isEnded)
+	var deletions *store.Batch
+	for _, held := range slices.Sorted(maps.Keys(history.participations)) {
+		if held < history.getFirstRound() && !isKept[held] {
+			delete(history.participations, held)
+			deletions = cmp.Or(deletions, new(store.Batch)).DeleteRange(
+				newParticipationKey(held), newParticipationKey(held+1))
+		}
+	}
+	if history.records != nil && deletions != nil {
+		history.records.Write(deletions)
 	}
 }
 
@@ -82,6 +93,11 @@ func (history *History) listMissingRounds() (roundNumbers []uint64) {
 	for next := history.currentRound; next > history.getFirstRound(); next-- {
 		if _, isKnown := history.participations[next-1]; !isKnown {
 			roundNumbers = append(roundNumbers, next-1)
+		}
+	}
+	for _, earlier := range history.EarlierRounds {
+		if _, isKnown := history.participations[earlier]; !isKnown && earlier < history.getFirstRound() {
+			roundNumbers = append(roundNumbers, earlier)
 		}
 	}
 	return roundNumbers

@@ -15,7 +15,7 @@ type WorkstationState uint8
 
 // Values of WorkstationState.
 const (
-	// StateNotEnrolled is that of a workstation before its enrollment and after its revocation.
+	// StateNotEnrolled is that of a workstation before its enrollment, and of one with an Exclusion.
 	StateNotEnrolled WorkstationState = iota
 	// StateSuspended means that its hospital is suspended.
 	StateSuspended
@@ -43,6 +43,8 @@ type Participation struct {
 	// records of protocols 1 to 4.
 	Outcome      string            `cbor:",omitempty"`
 	SampleCounts map[string]uint64 `cbor:",omitempty"`
+	// Exclusions is indexed by workstation ID. A light gateway has none.
+	Exclusions []Exclusion `cbor:",omitempty"`
 }
 
 // GetState returns the state of workstation, which may have been enrolled after the round.
@@ -71,6 +73,7 @@ func NewParticipation(state *round.State) Participation {
 		isSuspended[hospital.Name] = hospital.IsSuspended || slices.Contains(state.ListGuiltyHospitals(), hospital.Name)
 	}
 	states := make([]WorkstationState, len(members.Workstations))
+	exclusions := listExclusions(members)
 	for id := range uint32(len(states)) {
 		workstation := &members.Workstations[id]
 		switch _, isCredited := state.FindCredit(id); {
@@ -80,7 +83,7 @@ func NewParticipation(state *round.State) Participation {
 			states[id] = StateOnRoster
 		case state.CheckIns[id] != nil:
 			states[id] = StateCheckedIn
-		case isSuspended[workstation.Hospital] && !workstation.IsRevoked:
+		case isSuspended[workstation.Hospital] && (exclusions == nil || exclusions[id] == NoExclusion):
 			states[id] = StateSuspended
 		case state.Directory.GetEligibleHospital(id) < 0:
 			states[id] = StateNotEnrolled
@@ -91,7 +94,7 @@ func NewParticipation(state *round.State) Participation {
 	hasEndedForChange := state.Result != nil && round.HasEndedForChange(state.Result.AbortReason)
 	participation := Participation{
 		Round: state.Domain.Round, Study: members.GetID(), IsIdle: members.IsTrainingPaused() || hasEndedForChange,
-		States: states, StandbyCreditCounts: countStandbyCredits(state),
+		States: states, StandbyCreditCounts: countStandbyCredits(state), Exclusions: exclusions,
 	}
 	if state.Result != nil {
 		participation.Outcome = state.Result.Outcome

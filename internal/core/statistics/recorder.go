@@ -11,6 +11,7 @@ import (
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
@@ -116,7 +117,10 @@ func (recorder *Recorder) OpenRound(state *round.State) {
 	recorder.records = appendBounded(records, opened, retainedRecordCount)
 	recorder.state = state
 	recorder.idsByHospital = nil
-	recorder.config.History.SetCurrentRound(state.Domain.Round)
+	recorder.config.History.SetCurrentRound(state.Domain.Round, func(id membership.StudyID) bool {
+		study := state.Membership.GetStudy(id)
+		return study == nil || study.IsEnded
+	})
 	recorder.phase = newPhaseProgress(state)
 	// A snapshot opens a round without a block, and the index of the awaited leader may be from another committee.
 	recorder.blockWait = blockWait{}

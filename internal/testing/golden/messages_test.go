@@ -194,6 +194,7 @@ var operations = map[string]protocol.Operation{
 	"GetProvenEntries":   protocol.GetProvenEntries,
 	"GetProofs":          protocol.GetProofs,
 	"GetHead":            protocol.GetHead,
+	"ListStudyRecords":   protocol.ListStudyRecords,
 }
 
 func addRequests(t *testing.T, vectors golden.Vectors) {

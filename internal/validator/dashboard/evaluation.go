@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tavora.example/fedledger/internal/auditlog"
-	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 )
@@ -19,37 +18,9 @@ type evaluationState struct {
 	BestValue float64 `json:"best_value"`
 }
 
-// modelReplacement is a rollback to the model of RestoredRound, or a proposed model.
-type modelReplacement struct {
-	IsRollback    bool   `json:"rollback"`
-	RestoredRound uint64 `json:"restored_round"`
-	// IsKindUnknown reports that only the change of the model is known, as at a light gateway.
-	IsKindUnknown bool `json:"kind_unknown,omitempty"`
-}
-
-// newModelReplacement describes the model that has replaced that of result, or returns nil.
-func newModelReplacement(closed []governance.Proposal, result *roundResult, hasModelChanged bool) *modelReplacement {
-	for _, proposal := range slices.Backward(closed) {
-		change := &proposal.Change
-		if proposal.Round == result.Round && proposal.Outcome == auditlog.OutcomeApplied && change.ReplacesModel() &&
-			change.Study == result.Study {
-			return &modelReplacement{IsRollback: change.Kind == governance.RollBack, RestoredRound: change.Round}
-		}
-	}
-	if hasModelChanged {
-		return &modelReplacement{IsKindUnknown: true}
-	}
-	return nil
-}
-
-// wasModelReplaced reports whether a proposal has replaced one of models at the end of round, even by the same digest.
-func wasModelReplaced(models []protocol.RetainedModel, round uint64) bool {
-	return slices.ContainsFunc(models, func(retained protocol.RetainedModel) bool {
-		return retained.IsReplaced && retained.EndRound == round
-	})
-}
-
-func newEvaluationState(settings *membership.Settings, summary protocol.EvaluationSummary) evaluationState {
+func newEvaluationState(record *protocol.StudyRecord) evaluationState {
+	summary := record.Evaluation
+	settings := membership.Settings{Metrics: record.Metrics}
 	state := evaluationState{MetricNames: []string{}, Summary: summary, HasLastingDrop: summary.HasLastingDrop()}
 	for index, metric := range settings.ListMetrics() {
 		if index == 0 {

@@ -1,14 +1,12 @@
 package dashboard
 
 import (
-	"reflect"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
-	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/testing/browser"
 	"tavora.example/fedledger/internal/wire"
@@ -28,10 +26,12 @@ func newEvaluatedLedger(t *testing.T) *testLedger {
 		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	}
 	ledger.evaluation = nil
-	ledger.models = []protocol.RetainedModel{
-		{Round: 2, Digest: wire.Digest{1}, IsRestored: true}, {Round: 7, Digest: wire.Digest{1}},
+	ledger.adjustInspection = func(inspection *core.Inspection) {
+		inspection.StudyRecords = listStudyRecords(inspection)
+		inspection.StudyRecords[0].Replacements = []protocol.ModelReplacement{
+			{Round: 7, IsRollback: true, RestoredRound: 2},
+		}
 	}
-	ledger.addClosedProposal(7, auditlog.OutcomeApplied, governance.Change{Kind: governance.RollBack, Round: 2})
 	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
 	return ledger
 }
@@ -61,44 +61,14 @@ func TestEvaluationsInBrowser(t *testing.T) {
 	}
 }
 
-func (ledger *testLedger) addClosedProposal(round uint64, outcome string, change governance.Change) {
-	ledger.closedProposals = append(ledger.closedProposals,
-		governance.Proposal{Motion: governance.Motion{Change: change}, Outcome: outcome, Round: round})
-}
-
-func TestReplacementsFollowTheAppliedProposals(t *testing.T) {
-	ledger := newTestLedger(t, 4)
-	for _, digest := range []wire.Digest{{1}, {1}, {}, {1}, {}} {
-		ledger.models = append(ledger.models, protocol.RetainedModel{Round: 1, Digest: digest, IsRestored: true})
-		ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
-	}
-	ledger.addClosedProposal(1, auditlog.OutcomeApplied, governance.Change{Kind: governance.SetModel})
-	ledger.addClosedProposal(2, auditlog.OutcomeApplied, governance.Change{Kind: governance.RollBack, Round: 1})
-	ledger.addClosedProposal(3, auditlog.OutcomeApplied, governance.Change{Kind: governance.RollBack, Round: 2})
-	ledger.addClosedProposal(5, auditlog.OutcomeExpired, governance.Change{Kind: governance.SetModel})
-	expected := []*modelReplacement{
-		{}, {IsRollback: true, RestoredRound: 1}, {IsRollback: true, RestoredRound: 2}, {IsKindUnknown: true}, nil,
-	}
-	ledger.inspect(func(inspection *core.Inspection) {
-		results := new(history).summarizeRounds(inspection).Results
-		for index := range expected {
-			if actual := results[index].Replacement; !reflect.DeepEqual(actual, expected[index]) {
-				t.Errorf("round %d has replacement %+v, expected %+v", index+1, actual, expected[index])
-			}
-		}
-	})
-}
-
-func TestRollbackToTheCurrentModelIsShownWithoutItsProposal(t *testing.T) {
-	ledger := newTestLedger(t, 4)
-	// The round's result has the zero digest too.
-	ledger.models = []protocol.RetainedModel{{EndRound: 1, IsReplaced: true, IsRestored: true}, {Round: 1}}
-	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
-	ledger.endRound(auditlog.OutcomePublished, 0, 1, 2, 3)
-	ledger.inspect(func(inspection *core.Inspection) {
-		results := new(history).summarizeRounds(inspection).Results
-		if results[0].Replacement == nil || results[1].Replacement != nil {
-			t.Errorf("the results are %+v, expected a replacement in round 1 only", results)
-		}
-	})
+func TestCurveOfAStudyOutlastsOtherRoundsInBrowser(t *testing.T) {
+	t.Parallel()
+	ctx := browser.Start(t)
+	ledger := newStudiesLedger(t)
+	ledger.endRoundsOfStudy(0, historyRoundCount)
+	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
+	browser.WaitForText(ctx, t, "#metric-0", "Model of round 0: 0.5Model of round 2: 0.625Model of round 4: 0.75")
+	ledger.endRoundsOfStudy(2, historyRoundCount)
+	browser.WaitForText(ctx, t, "#replacements",
+		"The plots begin with round 151; 'fedledger model history --last 0 --study liver' has all.")
 }

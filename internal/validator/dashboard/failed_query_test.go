@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -10,7 +9,7 @@ import (
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/testing/browser"
-	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/wire"
 )
 
 func TestEndedQueryShowsItsAnswerOrItsFailureInBrowser(t *testing.T) {
@@ -25,6 +24,9 @@ func TestEndedQueryShowsItsAnswerOrItsFailureInBrowser(t *testing.T) {
 		study := *members.GetStudy(ledger.study)
 		study.IsEnded = true
 		members.PutStudy(study)
+		state := *inspection.Snapshot.StudyStates[ledger.study-1].Get()
+		state.Schedule.PreviousRound = ledger.status.Round
+		inspection.Snapshot.StudyStates[ledger.study-1] = wire.NewImmutable(state)
 		ledger.endRound(outcome, 0)
 	}
 	ledger.study = 0
@@ -32,21 +34,11 @@ func TestEndedQueryShowsItsAnswerOrItsFailureInBrowser(t *testing.T) {
 	ctx := browser.Start(t)
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Navigate(ledger.getURL())))
 	browser.WaitForTexts(ctx, t, map[string]string{"#studies": "ended", "#query-name": "cohort"})
-	checkQuery := func(name string) error {
-		id, _ := members.FindStudy(name)
-		row := browser.Evaluate[string](ctx, t, fmt.Sprintf(
-			`[...document.querySelector("#study-%d").closest("tr").cells].map((cell) => cell.textContent).join()`, id))
-		if !strings.Contains(row, "ended") {
-			t.Fatalf("query %q has the row %q, expected the state ended", name, row)
-		}
-		answeredNames := browser.Evaluate[string](ctx, t, `document.querySelector("#query-name").textContent`)
-		page := browser.Evaluate[string](ctx, t, "document.body.textContent")
-		if !strings.Contains(answeredNames, name) && !strings.Contains(page, "without an answer") {
-			return fmt.Errorf("query %q has the row %q, expected an answer or the text 'without an answer'", name, row)
-		}
-		return nil
+	browser.WaitForTexts(ctx, t, map[string]string{
+		"#studies tr:has(#study-3)": "query, ended without an answer",
+		"#problem":                  "open has ended without an answer",
+	})
+	if page := browser.Evaluate[string](ctx, t, "document.body.textContent"); strings.Count(page, "without an") != 2 {
+		t.Errorf("the page is %q, expected only one query without an answer", page)
 	}
-	requireSuccess(t, checkQuery("cohort"))
-	knownissue.ExpectFailure(t, "the page does not say that a query has ended without an answer",
-		func() error { return checkQuery("open") })
 }

@@ -56,7 +56,6 @@ type testLedger struct {
 	endedRounds      []statistics.Participation
 	reports          map[uint32]protocol.FailureReport
 	proposals        []governance.Proposal
-	closedProposals  []governance.Proposal
 	memberGateways   []protocol.PeerHealth
 	// models ends with that of the next round to open. Every result has the zero digest.
 	models []protocol.RetainedModel
@@ -117,7 +116,7 @@ func (ledger *testLedger) inspect(visit func(*core.Inspection)) {
 		Status: &status, Membership: &ledger.members, Log: ledger.log, Checkpoint: checkpoint,
 		NormLimit: 0.5, GuiltyHospitals: ledger.guiltyHospitals, Evaluation: ledger.evaluationSummary,
 		EndedRounds: ledger.endedRounds, FailureReports: ledger.reports, OpenProposals: ledger.proposals,
-		Models: ledger.models, Members: ledger.memberGateways, ClosedProposals: ledger.closedProposals,
+		Models: ledger.models, Members: ledger.memberGateways,
 		CurrentRound: statistics.Participation{
 			Round: status.Round,
 			States: slices.Repeat([]statistics.WorkstationState{statistics.StateAbsent},
@@ -193,6 +192,11 @@ func (ledger *testLedger) endRound(outcome string, indexes ...int) {
 		ContributionCount: len(indexes), DropoutCount: max(0, len(ledger.status.Peers)-len(indexes)),
 	}
 	result.Study = ledger.study
+	for _, ended := range ledger.endedRounds[:len(ledger.endedRounds)-1] {
+		if ended.Study == ledger.study {
+			result.PreviousRound = ended.Round
+		}
+	}
 	result.ClippedCount = ledger.clippedCount
 	result.IsRepeated = outcome == auditlog.OutcomeAborted && ledger.clippedCount > 0
 	if outcome == auditlog.OutcomePublished {

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -46,8 +47,8 @@ type roundResult struct {
 
 	ModelDigest wire.Digest          `json:"model_digest"`
 	Evaluation  *auditlog.Evaluation `json:"evaluation,omitempty"`
-	// Replacement is nil unless a proposal has replaced that model at the round's end.
-	Replacement *modelReplacement `json:"replacement,omitempty"`
+	// previousRound is the study's round before this one, or 0.
+	previousRound uint64
 }
 
 // isInconclusive reports a round that does not show whether training works: an idle one, or a repeated one, of which
@@ -96,19 +97,18 @@ type recentRounds struct {
 }
 
 type roundSummary struct {
-	openingModel      wire.Digest
 	result            roundResult
 	creditsByHospital map[string]roundCredit
 	// findings holds those that the round has logged, in order.
 	findings []finding
 }
 
-// history caches the summaries of the latest ended rounds, which never change. The zero value is empty.
+// history caches the summaries of the latest ended rounds and of each study's, which never change. The zero value
+// is empty.
 type history struct {
-	mutex     sync.Mutex
-	summaries map[uint64]*roundSummary
-
-	unpublished, uncredited seriesCounter
+	mutex          sync.Mutex
+	summaries      map[uint64]*roundSummary
+	studySummaries map[uint64]*roundSummary
 }
 
 func (history *history) summarizeRounds(inspection *core.Inspection) recentRounds {
@@ -130,15 +130,8 @@ func (history *history) summarizeRounds(inspection *core.Inspection) recentRound
 	for _, summary := range summaries {
 		findings = append(findings, summary.findings...)
 	}
-	nextModels := listNextModels(inspection, summaries)
-	for index, summary := range slices.Backward(summaries) {
-		result := summary.result
-		hasModelChanged := nextModels[index] != result.ModelDigest ||
-			result.Study == inspection.Membership.GetID() && wasModelReplaced(inspection.Models, result.Round)
-		result.Replacement = newModelReplacement(inspection.ClosedProposals, &result, hasModelChanged)
-		participation := findParticipation(inspection, result.Round)
-		result.IsIdle = participation != nil && participation.IsIdle ||
-			round.HasEndedForChange(result.AbortReason)
+	for _, summary := range slices.Backward(summaries) {
+		result := summary.getResult(inspection)
 		results = append(results, result)
 		for _, hospital := range slices.Sorted(maps.Keys(summary.creditsByHospital)) {
 			getCredit(hospital).addRound(result.Outcome, summary.creditsByHospital[hospital])
@@ -147,32 +140,40 @@ func (history *history) summarizeRounds(inspection *core.Inspection) recentRound
 	return recentRounds{results, credits, findings}
 }
 
-// listNextModels returns, for each of summaries, the model with which its study went on. Where that is unknown, it is
-// the round's result.
-func listNextModels(inspection *core.Inspection, summaries []*roundSummary) (digests []wire.Digest) {
-	modelsByStudy := map[membership.StudyID]wire.Digest{}
-	if inspection.Snapshot != nil {
-		for _, study := range inspection.Snapshot.ListStudies() {
-			modelsByStudy[study.Membership.GetID()] = study.Model
+func (summary *roundSummary) getResult(inspection *core.Inspection) roundResult {
+	result := summary.result
+	participation := findParticipation(inspection, result.Round)
+	result.IsIdle = participation != nil && participation.IsIdle || round.HasEndedForChange(result.AbortReason)
+	return result
+}
+
+// loadStudyResults gives each of studies its latest results, however many rounds of others lie between them. It reads
+// the log only for those with isRead, and only as far as one request may.
+func (history *history) loadStudyResults(
+	inspection *core.Inspection, studies []*studyObservation, isRead func(*studyObservation) bool,
+) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	retained, readCount := map[uint64]*roundSummary{}, 0
+	for _, study := range studies {
+		var results []roundResult
+		for study.unreadRound > 0 && len(results) < historyRoundCount {
+			summary := cmp.Or(history.summaries[study.unreadRound], history.studySummaries[study.unreadRound])
+			if summary == nil && readCount < maxEntriesPerRequest && isRead(study) {
+				_, entries := inspection.Log.ListRound(study.unreadRound)
+				summary, readCount = summarizeRound(entries), readCount+len(entries)
+			}
+			if summary == nil || summary.result.Study != study.ID {
+				break
+			}
+			retained[study.unreadRound] = summary
+			results = append(results, summary.getResult(inspection))
+			study.unreadRound = summary.result.previousRound
 		}
+		slices.Reverse(results)
+		study.results = results
 	}
-	if count := len(inspection.Models); count > 0 {
-		modelsByStudy[inspection.Membership.GetID()] = inspection.Models[count-1].Digest
-	}
-	nextRound := inspection.Status.Round
-	for _, summary := range summaries {
-		if summary.result.Round+1 != nextRound {
-			clear(modelsByStudy) // A round in the gap may have changed a model.
-		}
-		nextRound = summary.result.Round
-		digest, isKnown := modelsByStudy[summary.result.Study]
-		if !isKnown {
-			digest = summary.result.ModelDigest
-		}
-		digests = append(digests, digest)
-		modelsByStudy[summary.result.Study] = summary.openingModel
-	}
-	return digests
+	history.studySummaries = retained
 }
 
 // loadSummaries returns the summaries from lastRound backwards, up to either limit or a gap in the log. skipsGaps is
@@ -207,15 +208,12 @@ func summarizeRound(entries [][]byte) *roundSummary {
 		var fields struct {
 			Round                   uint64
 			Type, Hospital, Verdict string
-			SampleCount             uint64      `json:"sample_count"`
-			ModelDigest             wire.Digest `json:"model_digest"`
+			SampleCount             uint64 `json:"sample_count"`
 		}
 		if json.Unmarshal(entry, &fields) != nil {
 			return nil
 		}
 		switch {
-		case fields.Type == auditlog.TypeRoundOpen:
-			summary.openingModel = fields.ModelDigest
 		case fields.Type == auditlog.TypeContribution:
 			credit := summary.creditsByHospital[fields.Hospital]
 			credit.contributionCount++
@@ -230,6 +228,7 @@ func summarizeRound(entries [][]byte) *roundSummary {
 				return nil
 			}
 			summary.result.IsSkipped = result.IsSkipped()
+			summary.result.previousRound = statistics.FindPreviousRound(result.RoundStudy, result.Round)
 		}
 	}
 	if summary.result.Outcome == "" {

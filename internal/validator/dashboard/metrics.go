@@ -54,7 +54,7 @@ func GetProgramVersion() string {
 func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
 	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collector{handler.newObservation(inspection)})
+		registry.MustRegister(collector{handler.newObservation(inspection, "")})
 		return promhttp.HandlerFor(prometheus.Gatherers{prometheus.GathererFunc(gatherProcessMetrics), registry},
 			promhttp.HandlerOpts{DisableCompression: true})
 	})

@@ -32,6 +32,7 @@ var conditions = []struct {
 	{(*noticeList).addQuorum, true},
 	{(*noticeList).addVersionMismatch, false},
 	{(*noticeList).addOwnHospital, true},
+	{(*noticeList).addStoppedStudies, true},
 	{(*noticeList).addStudyParticipation, true},
 	{(*noticeList).addResources, false},
 	{(*noticeList).addStandby, true},
@@ -51,12 +52,13 @@ type observation struct {
 	availableDiskBytes, totalDiskBytes uint64
 }
 
-func (handler *handler) newObservation(inspection *core.Inspection) *observation {
+// newObservation also reads the rounds of the study with selectedName, which may be empty.
+func (handler *handler) newObservation(inspection *core.Inspection, selectedName string) *observation {
 	observed := &observation{
 		Inspection: inspection, recentRounds: handler.history.summarizeRounds(inspection),
-		own: summarizeOwnHospital(inspection),
 	}
-	observed.studies = handler.history.listStudies(inspection, observed.Results)
+	observed.studies = handler.history.listStudies(inspection, observed.Results, selectedName)
+	observed.own = summarizeOwnHospital(inspection, observed.studies)
 	if availableBytes, totalBytes, err := store.MeasureSpace(handler.DataDirectory); err == nil {
 		observed.availableDiskBytes = availableBytes
 		observed.totalDiskBytes = totalBytes

@@ -35,12 +35,12 @@ type ownHospital struct {
 type ownWorkstation struct {
 	Name      string `json:"name"`
 	LostCount int    `json:"lost_count"`
-	// ConsecutiveLostCount counts the rounds since its last credit.
+	// ConsecutiveLostCount counts the rounds since its last credit, in the studies that still run.
 	ConsecutiveLostCount int `json:"consecutive_lost_count"`
 	// LastLostRound and LastLostState describe its latest round without credit.
 	LastLostRound uint64 `json:"last_lost_round,omitempty"`
 	LastLostState string `json:"last_lost_state,omitempty"`
-	// CurrentState is empty while training is paused, and before a light gateway knows a round.
+	// CurrentState is "excluded" if it cannot take part, and empty before a light gateway knows a round.
 	CurrentState string `json:"current_state"`
 	// Report is the agent's latest one, unless that is about an idle round or an earlier interruption.
 	Report protocol.FailureReport `json:"report,omitzero"`
@@ -54,7 +54,7 @@ type awaitingProposal struct {
 	ExpiresAt     time.Time `json:"expires_at"`
 }
 
-func summarizeOwnHospital(inspection *core.Inspection) ownHospital {
+func summarizeOwnHospital(inspection *core.Inspection, studies []*studyObservation) ownHospital {
 	name := inspection.Status.Hospital
 	members := inspection.Membership
 	own := ownHospital{
@@ -81,10 +81,16 @@ func summarizeOwnHospital(inspection *core.Inspection) ownHospital {
 		own.CreditFirstRound = ended.Round
 		own.Credit.addRound(ended.Outcome, roundCredit{sampleCount: ended.SampleCounts[name]})
 	}
+	// A pause of the only study silences the alerts by itself, and the series goes on after it.
+	isStopped := func(id membership.StudyID) bool {
+		return len(studies) > 1 && !slices.ContainsFunc(studies, func(study *studyObservation) bool {
+			return study.ID == id && study.isWatched() && study.isTraining()
+		})
+	}
 	for id, workstation := range members.Workstations {
 		// A revoked workstation leaves the list, but what it has earned or lost stays in the counts.
 		if workstation.Hospital == name && !workstation.IsRevoked {
-			own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id))
+			own.Workstations = append(own.Workstations, summarizeWorkstation(inspection, rounds, id, isStopped))
 		}
 	}
 	idCount := 0
@@ -119,11 +125,17 @@ func summarizeOwnHospital(inspection *core.Inspection) ownHospital {
 	return own
 }
 
-func summarizeWorkstation(inspection *core.Inspection, rounds []statistics.Participation, id int) ownWorkstation {
+// summarizeWorkstation counts a loss in a study with isStopped, but not as part of a series that still goes on.
+func summarizeWorkstation(
+	inspection *core.Inspection, rounds []statistics.Participation, id int, isStopped func(membership.StudyID) bool,
+) ownWorkstation {
 	current := &inspection.CurrentRound
 	report := inspection.FailureReports[uint32(id)]
 	summary := ownWorkstation{
 		Name: inspection.Membership.Workstations[id].Name, CurrentState: stateNames[current.GetState(id)],
+	}
+	if summary.CurrentState == "" && current.Round != 0 {
+		summary.CurrentState = "excluded"
 	}
 	hasSeveralStudies := slices.ContainsFunc(rounds, func(ended statistics.Participation) bool {
 		return ended.Study != 0
@@ -145,7 +157,9 @@ func summarizeWorkstation(inspection *core.Inspection, rounds []statistics.Parti
 			summary.Report = report
 		}
 		summary.LostCount++
-		summary.ConsecutiveLostCount++
+		if !isStopped(ended.Study) {
+			summary.ConsecutiveLostCount++
+		}
 		summary.LastLostRound = ended.Round
 		summary.LastLostState = stateNames[state]
 	}

@@ -7,7 +7,6 @@ import (
 
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/query"
 	"tavora.example/fedledger/internal/query/answer"
 	"tavora.example/fedledger/internal/round"
@@ -20,7 +19,7 @@ func listAnsweredQueries(inspection *core.Inspection) []round.StudyView {
 	}
 	return slices.DeleteFunc(inspection.Snapshot.ListStudies(), func(study round.StudyView) bool {
 		return study.Membership.GetQuery() == nil || !study.Membership.HasJoined(inspection.Status.Hospital) ||
-			!slices.ContainsFunc(study.Models, func(retained protocol.RetainedModel) bool { return retained.IsTrained })
+			!study.HasTrainedModel()
 	})
 }
 

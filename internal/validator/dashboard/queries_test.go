@@ -88,7 +88,7 @@ func TestQueriesInBrowser(t *testing.T) {
 	})
 	checkElements := func() {
 		counts := browser.Evaluate[[]int](ctx, t, `[
-			...["#query-name option", "#query-plots polyline", "#queries img"].map(
+			...["#query-name option", "#query-plots .line", "#queries img"].map(
 				(selector) => document.querySelectorAll(selector).length),
 			document.querySelector("#queries").outerHTML.split("NaN").length - 1,
 			document.documentElement.scrollWidth - document.documentElement.clientWidth]`)

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -74,6 +75,8 @@ func describeOutcome(summary *roundSummary) string {
 		return "This validator has no result of the round yet."
 	case summary.result.IsSkipped:
 		return "The round was published, but its aggregate was skipped."
+	case summary.result.IsRepeated:
+		return "The round was repeated with other limits, so it did not change the model."
 	case summary.result.Outcome == auditlog.OutcomePublished:
 		return "The round was published."
 	}
@@ -81,11 +84,19 @@ func describeOutcome(summary *roundSummary) string {
 }
 
 var stateDescriptions = map[statistics.WorkstationState]string{
-	statistics.StateNotEnrolled: "it was not enrolled then",
-	statistics.StateSuspended:   "its hospital was suspended",
-	statistics.StateAbsent:      "it was absent, with no finalized check-in",
-	statistics.StateCheckedIn:   "it checked in, but the round ended before the uploads",
-	statistics.StateOnRoster:    "it checked in and then dropped out",
+	statistics.StateSuspended: "its hospital was suspended",
+	statistics.StateAbsent:    "it was absent, with no finalized check-in",
+	statistics.StateCheckedIn: "it checked in, but the round ended before the uploads",
+	statistics.StateOnRoster:  "it checked in and then dropped out",
+}
+
+var exclusionDescriptions = map[statistics.Exclusion]string{
+	statistics.NoExclusion:            "it was revoked, or outside the round's study, cohort or privacy policy",
+	statistics.ExclusionRevoked:       "it was revoked then",
+	statistics.ExclusionNotJoined:     "its hospital had not joined the round's study, or had left it",
+	statistics.ExclusionNotChosen:     "its hospital had joined the round's study only with other workstations",
+	statistics.ExclusionOutsideCohort: "it was not in the cohort",
+	statistics.ExclusionPolicy:        "its hospital had not accepted the privacy policy",
 }
 
 func describeMissingCredit(inspection *core.Inspection, result *roundResult, id int) string {
@@ -93,7 +104,11 @@ func describeMissingCredit(inspection *core.Inspection, result *roundResult, id 
 		if participation.IsIdle {
 			return "the round was idle, for a pause or a governance change"
 		}
-		return stateDescriptions[participation.GetState(id)]
+		if id >= len(participation.States) {
+			return "it was not enrolled then"
+		}
+		return cmp.Or(stateDescriptions[participation.GetState(id)],
+			exclusionDescriptions[participation.GetExclusion(id)])
 	}
 	if result.DropoutCount == 0 {
 		return "it was on no roster, so it did not drop out"

@@ -43,7 +43,7 @@ func (notices *noticeList) addPrivacy(study *studyObservation) {
 			severity = severityWarning
 		}
 		notices.addNotice(severity, "Privacy budget", "%s.",
-			study.Uncharged.DescribeBudget(*budget, study.members.Settings.GetDelta()))
+			study.Uncharged.DescribeBudget(*budget, study.delta))
 	}
 	if study.obstacle != "" {
 		notices.addNotice(severityCritical, "Privacy policy", "%s.", study.obstacle)
@@ -155,7 +155,7 @@ func (notices *noticeList) addVerdicts(observed *observation) {
 }
 
 func (notices *noticeList) addModelQuality(study *studyObservation) {
-	if study.members.IsTrainingPaused() {
+	if !study.isTraining() && study.State != governance.StudyWaiting {
 		return
 	}
 	if study.Evaluation.HasLastingDrop {

@@ -27,12 +27,17 @@ type state struct {
 	MaskLayerCount int              `json:"mask_layer_count"`
 	recentRounds
 	// Studies is empty unless the process knows several. Evaluation is that of SelectedStudy.
-	Studies            []*studyObservation `json:"studies,omitempty"`
-	SelectedStudy      membership.StudyID  `json:"selected_study,omitempty"`
-	Evaluation         evaluationState     `json:"evaluation"`
-	Own                ownHospital         `json:"own"`
-	SuspendedHospitals []string            `json:"suspended_hospitals"`
-	AnsweredQueries    []string            `json:"queries,omitempty"`
+	Studies       []*studyObservation `json:"studies,omitempty"`
+	SelectedStudy membership.StudyID  `json:"selected_study,omitempty"`
+	Evaluation    evaluationState     `json:"evaluation"`
+	// StudyResults holds the latest results of SelectedStudy. HasEarlierResults reports that its rounds began earlier.
+	StudyResults      []roundResult `json:"study_results"`
+	HasEarlierResults bool          `json:"earlier_results"`
+	// Replacements holds those of the models of all studies.
+	Replacements       []studyReplacement `json:"replacements"`
+	Own                ownHospital        `json:"own"`
+	SuspendedHospitals []string           `json:"suspended_hospitals"`
+	AnsweredQueries    []string           `json:"queries,omitempty"`
 	// Missing describes the round in the query, or by default the latest that was not idle.
 	Missing          missingWorkstations   `json:"missing"`
 	RepeatedDropouts []repeatedDropout     `json:"repeated_dropouts"`
@@ -40,6 +45,11 @@ type state struct {
 	Members          []protocol.PeerHealth `json:"members"`
 	// TolerableFailureCount is the number of validators that may still fail.
 	TolerableFailureCount int `json:"tolerable_failure_count"`
+}
+
+type studyReplacement struct {
+	protocol.ModelReplacement
+	Study membership.StudyID `json:"study,omitempty"`
 }
 
 // roundTiming holds the wall time of each phase of an ended round, waits for deadlines included.
@@ -53,7 +63,7 @@ type roundTiming struct {
 func (handler *handler) serveState(writer http.ResponseWriter, request *http.Request) {
 	handler.serveInspection(writer, request, func(inspection *core.Inspection) http.Handler {
 		status := inspection.Status
-		observed := handler.newObservation(inspection)
+		observed := handler.newObservation(inspection, request.URL.Query().Get("study"))
 		body := state{
 			Consortium: handler.ConsortiumName, Status: status, IsPaused: inspection.IsPaused(),
 			Deadline: inspection.Deadline, Timings: listTimings(status.Rounds), NormLimit: inspection.NormLimit,
@@ -68,6 +78,9 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		selected := selectStudy(request.URL.Query().Get("study"), observed.studies)
 		body.SelectedStudy = selected.ID
 		body.Evaluation = selected.Evaluation
+		body.StudyResults = append([]roundResult{}, selected.results...)
+		body.HasEarlierResults = selected.unreadRound > 0
+		body.Replacements = listReplacements(observed.studies)
 		if len(observed.studies) > 1 {
 			body.Studies = observed.studies
 		}
@@ -81,6 +94,16 @@ func (handler *handler) serveState(writer http.ResponseWriter, request *http.Req
 		body.TolerableFailureCount = countTolerableFailures(status)
 		return newJSONResponse(body)
 	})
+}
+
+func listReplacements(studies []*studyObservation) []studyReplacement {
+	replacements := []studyReplacement{}
+	for _, study := range studies {
+		for _, replacement := range study.replacements {
+			replacements = append(replacements, studyReplacement{replacement, study.ID})
+		}
+	}
+	return replacements
 }
 
 // selectStudy returns the study with name, or else the first that the hospital trains with metrics, or else the first.

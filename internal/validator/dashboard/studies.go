@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,71 +29,83 @@ type studyObservation struct {
 	UncreditedCount int             `json:"uncredited_count"`
 	Evaluation      evaluationState `json:"evaluation"`
 
-	members *membership.Membership
+	// SpentEpsilon and MaxEpsilon are those of Budget. PaidEpsilon also counts the uploads to aborted rounds.
+	SpentEpsilon float64 `json:"spent_epsilon"`
+	PaidEpsilon  float64 `json:"paid_epsilon"`
+	MaxEpsilon   float64 `json:"max_epsilon"`
+
+	replacements []protocol.ModelReplacement
+	// lastRound is that of protocol.StudyRecord, and unreadRound is the study's round before results, or 0.
+	lastRound, unreadRound uint64
+	delta                  float64
 	// results holds its recent rounds, oldest first.
 	results []roundResult
 	// obstacle is protocol.Status.PrivacyObstacle for the study.
 	obstacle string
 }
 
-// listStudies returns all studies or, at a light gateway, those that the hospital has joined and that have not ended.
-func (history *history) listStudies(inspection *core.Inspection, results []roundResult) (studies []*studyObservation) {
+// listStudyRecords returns only the study of the round in progress, if that is all that a light gateway knows yet.
+func listStudyRecords(inspection *core.Inspection) []protocol.StudyRecord {
 	status := inspection.Status
-	addStudy := func(summary governance.StudySummary, members *membership.Membership, best protocol.EvaluationSummary) {
-		study := &studyObservation{
-			StudySummary: summary, Evaluation: newEvaluationState(&members.Settings, best), members: members,
-			results: slices.DeleteFunc(slices.Clone(results), func(result roundResult) bool {
-				return result.Study != summary.ID
-			}),
-			obstacle: members.DescribePrivacyObstacle(status.Hospital),
-		}
-		var outcomes []seriesRound
-		for _, result := range study.listTrainingResults() {
-			outcomes = append(outcomes, seriesRound{result.Round, isUnpublished(result)})
-		}
-		study.UnpublishedCount = history.unpublished.countSeries(study.ID, status.Round, outcomes)
-		credits := listCredits(inspection, study.ID)
-		study.UncreditedCount = history.uncredited.countSeries(study.ID, status.Round, credits)
+	if inspection.Snapshot != nil {
+		return inspection.Snapshot.ListStudyRecords(status.Hospital, math.MaxInt)
+	}
+	if len(inspection.StudyRecords) > 0 {
+		return inspection.StudyRecords
+	}
+	settings := &inspection.Membership.Settings
+	record := protocol.StudyRecord{
+		StudySummary: governance.NewStudySummary(inspection.Membership, status.Hospital), Delta: settings.GetDelta(),
+		Metrics: settings.Metrics, Evaluation: inspection.Evaluation, PrivacyObstacle: status.PrivacyObstacle,
+	}
+	record.Budget = status.PrivacyBudget
+	record.Uncharged = status.Uncharged
+	return []protocol.StudyRecord{record}
+}
+
+func newStudyObservation(record *protocol.StudyRecord) *studyObservation {
+	study := &studyObservation{
+		StudySummary: record.StudySummary, Evaluation: newEvaluationState(record), replacements: record.Replacements,
+		lastRound: record.LastRound, delta: record.Delta, obstacle: record.PrivacyObstacle,
+	}
+	if budget := study.Budget; budget != nil {
+		study.SpentEpsilon = differential.FormatEpsilon(budget.SpentRho, study.delta)
+		study.PaidEpsilon = differential.FormatEpsilon(
+			max(budget.SpentRho, min(budget.MaxRho, budget.SpentRho+study.Uncharged.AbortedRho)), study.delta)
+		study.MaxEpsilon = differential.FormatEpsilon(budget.MaxRho, study.delta)
+	}
+	return study
+}
+
+// listStudies reads the earlier rounds of the watched studies, and of that with selectedName. recent holds the results
+// of the latest rounds.
+func (history *history) listStudies(
+	inspection *core.Inspection, recent []roundResult, selectedName string,
+) (studies []*studyObservation) {
+	lastRounds := map[membership.StudyID]uint64{}
+	for _, result := range recent {
+		lastRounds[result.Study] = result.Round
+	}
+	for _, record := range listStudyRecords(inspection) {
+		study := newStudyObservation(&record)
+		// A light gateway gets a record and its last result at different times, and a series must not lapse meanwhile.
+		study.unreadRound = cmp.Or(lastRounds[study.ID], study.lastRound)
 		studies = append(studies, study)
 	}
-	if inspection.Snapshot != nil && len(inspection.Membership.Studies) > 0 {
-		for _, view := range inspection.Snapshot.ListStudies() {
-			addStudy(view.Summarize(status.Hospital), view.Membership, view.Evaluation)
-		}
-		return studies
-	}
-	for _, task := range inspection.Tasks {
-		members := *inspection.Membership
-		members.Study = task.GetMembership().Study
-		addStudy(summarizeTask(task, &members, status.Hospital), &members, task.Evaluation)
-	}
-	isOpen := func(task *protocol.Opening) bool { return task.GetStudyID() == inspection.Membership.GetID() }
-	if !slices.ContainsFunc(inspection.Tasks, isOpen) {
-		summary := governance.NewStudySummary(inspection.Membership, status.Hospital)
-		summary.Budget = status.PrivacyBudget
-		summary.Uncharged = status.Uncharged
-		addStudy(summary, inspection.Membership, inspection.Evaluation)
-		studies[len(studies)-1].obstacle = status.PrivacyObstacle
+	history.loadStudyResults(inspection, studies, func(study *studyObservation) bool {
+		return study.isWatched() || study.Name == selectedName
+	})
+	for _, study := range studies {
+		study.UnpublishedCount = countLatest(study.listTrainingResults(), isUnpublished)
+		study.UncreditedCount = countLatest(listCredits(inspection, study.ID), func(isLost bool) bool { return isLost })
 	}
 	return studies
 }
 
-// summarizeTask describes the study of members. A task has no count of releases, so that of its model is a lower bound.
-func summarizeTask(task *protocol.Opening, members *membership.Membership, hospital string) governance.StudySummary {
-	summary := governance.NewStudySummary(members, hospital)
-	summary.ReleaseCount = task.AppliedRoundCount
-	summary.Budget = task.Settings.GetBudget(task.SpentRho)
-	summary.Uncharged = task.Uncharged
-	if summary.State == governance.StudyActive && task.Task == 0 {
-		summary.State = governance.StudyWaiting
-	}
-	return summary
-}
-
 // listCredits marks each published round of study id in which the hospital had an eligible workstation, but no credit.
-func listCredits(inspection *core.Inspection, id membership.StudyID) (rounds []seriesRound) {
+func listCredits(inspection *core.Inspection, id membership.StudyID) (areLost []bool) {
 	hospital := inspection.Status.Hospital
-	for _, ended := range inspection.EndedRounds {
+	for _, ended := range slices.Concat(inspection.EarlierRounds, inspection.EndedRounds) {
 		if ended.Study != id || ended.Outcome != auditlog.OutcomePublished {
 			continue
 		}
@@ -100,9 +114,9 @@ func listCredits(inspection *core.Inspection, id membership.StudyID) (rounds []s
 			isOwn := workstation.Hospital == hospital
 			isEligible = isEligible || isOwn && ended.GetState(index) != statistics.StateNotEnrolled
 		}
-		rounds = append(rounds, seriesRound{ended.Round, isEligible && ended.SampleCounts[hospital] == 0})
+		areLost = append(areLost, isEligible && ended.SampleCounts[hospital] == 0)
 	}
-	return rounds
+	return areLost
 }
 
 // listTrainingResults omits idle and repeated rounds, which neither extend nor end a series.
@@ -117,6 +131,9 @@ func (study *studyObservation) countAffordableRounds() float64 {
 		return math.Inf(1)
 	}
 	count := study.Uncharged.CountRemainingRounds(*study.Budget)
+	if study.State == governance.StudyOutOfBudget {
+		count = 0 // The workstations may have reported costs that no aborted round explains.
+	}
 	if study.RoundLimit != 0 && study.ReleaseCount+count >= study.RoundLimit {
 		return math.Inf(1)
 	}
@@ -128,7 +145,7 @@ func (study *studyObservation) computeEpsilon() float64 {
 	if study.Budget == nil {
 		return math.Inf(1)
 	}
-	return differential.FormatEpsilon(study.Budget.SpentRho, study.members.Settings.GetDelta())
+	return study.SpentEpsilon
 }
 
 // isWatched reports whether the study's faults concern this hospital.
@@ -137,7 +154,10 @@ func (study *studyObservation) isWatched() bool {
 		study.Participation == governance.ParticipationJoined && study.State != governance.StudyEnded
 }
 
-// hasSeveralStudies is false at a light gateway that has not seen a round of a study other than 0.
+// isTraining reports whether the study gets rounds.
+func (study *studyObservation) isTraining() bool { return study.State == governance.StudyActive }
+
+// hasSeveralStudies also holds at a light gateway that lacks the records, but has seen a round of another study.
 func (observed *observation) hasSeveralStudies() bool {
 	return len(observed.studies) > 1 || observed.IsForeignRound || observed.Membership.Terms != nil ||
 		slices.ContainsFunc(observed.Results, func(result roundResult) bool { return result.Study != 0 })
@@ -180,11 +200,31 @@ func (notices *noticeList) addStudyParticipation(observed *observation) {
 		case study.Participation == governance.ParticipationInvited && study.State != governance.StudyEnded:
 			notices.addNotice(severityInfo, "Invitation",
 				"read 'fedledger study show %s', then join or leave that study.", study.Name)
+		case study.LacksAnswer && study.Participation == governance.ParticipationJoined && study.lastRound > 0 &&
+			study.lastRound+historyRoundCount >= observed.Status.Round:
+			notices.addNotice(severityInfo, "No answer to a query",
+				"%[1]s has ended without an answer. 'fedledger query result %[1]s' says why.", study.Name)
 		case study.ID != 0 && study.isWatched() && study.UncreditedCount >= minHospitalLostCount &&
 			study.State == governance.StudyActive:
 			notices.addNotice(severityWarning, "No credit", "in study %s, this hospital has earned nothing in the "+
 				"last %d published rounds.", study.Name, study.UncreditedCount)
 		}
+	}
+}
+
+// addStoppedStudies names the hospital's studies if none of them gets rounds, although the ledger is not paused.
+func (notices *noticeList) addStoppedStudies(observed *observation) {
+	var states []string
+	for _, study := range observed.studies {
+		if study.isWatched() && study.isTraining() {
+			return
+		} else if study.isWatched() {
+			states = append(states, study.Name+" is "+strings.ReplaceAll(study.State, "_", " "))
+		}
+	}
+	if len(observed.studies) > 1 && !observed.IsPaused() {
+		notices.addNotice(severityInfo, "No training", "no study of this hospital gets rounds: %s.",
+			strings.Join(states, ", "))
 	}
 }
 

@@ -68,6 +68,16 @@ func newStudiesLedger(t *testing.T) *testLedger {
 	snapshot.Membership.IsPaused = true
 	ledger.status.Study = "lung"
 	ledger.adjustInspection = func(inspection *core.Inspection) {
+		for _, ended := range inspection.EndedRounds {
+			if ended.Study != 0 {
+				state := *snapshot.StudyStates[ended.Study-1].Get()
+				state.Schedule.PreviousRound = ended.Round
+				snapshot.StudyStates[ended.Study-1] = wire.NewImmutable(state)
+			}
+		}
+		earlierCount := max(0, len(inspection.EndedRounds)-historyRoundCount)
+		inspection.EarlierRounds = inspection.EndedRounds[:earlierCount]
+		inspection.EndedRounds = inspection.EndedRounds[earlierCount:]
 		inspection.Snapshot = snapshot
 		inspection.Membership = snapshot.Membership.SelectStudy(1)
 	}
@@ -84,24 +94,41 @@ func TestMetricsFollowEachStudyAcrossTheOthersRounds(t *testing.T) {
 		"fedledger_consecutive_unpublished_rounds 0", "fedledger_paused 0", "fedledger_privacy_remaining_rounds +Inf")
 }
 
-// An aborting study backs off for up to an hour, in which the other studies' rounds fill the history.
+func (ledger *testLedger) endRoundsOfStudy(id membership.StudyID, count int) {
+	ledger.study = id
+	for range count {
+		ledger.endRound(auditlog.OutcomePublished, 0)
+	}
+}
+
+// An aborting study backs off for up to an hour, in which the other studies' rounds fill the history. The first
+// request, as after a restart, already comes later than that.
 func TestSeriesOfAStudyOutlastTheHistory(t *testing.T) {
 	ledger := newStudiesLedger(t)
-	ledger.study = 0
 	for range 3 {
+		ledger.endRoundsOfStudy(0, historyRoundCount)
 		ledger.requireMetrics(t,
 			`fedledger_study_unpublished_rounds{study="lung"} 3`, `fedledger_study_uncredited_rounds{study="liver"} 3`)
-		for range historyRoundCount - 2 {
-			ledger.endRound(auditlog.OutcomePublished, 0)
-		}
-		ledger.endedRounds = ledger.endedRounds[len(ledger.endedRounds)-historyRoundCount:]
 	}
 	ledger.study = 1
 	ledger.endRound(auditlog.OutcomeAborted)
-	ledger.study = 2
-	ledger.endRound(auditlog.OutcomePublished, 0)
+	ledger.endRoundsOfStudy(2, 1)
 	ledger.requireMetrics(t,
 		`fedledger_study_unpublished_rounds{study="lung"} 4`, `fedledger_study_uncredited_rounds{study="liver"} 0`)
+}
+
+func TestLossesInAPausedStudyRaiseNoAlert(t *testing.T) {
+	ledger := newStudiesLedger(t)
+	ledger.study = 2
+	ledger.endRound(auditlog.OutcomePublished, 1)
+	const metric = `fedledger_own_workstation_lost_rounds{reason="%s",state="%s",workstation="workstation-0"} %d`
+	ledger.requireMetrics(t, fmt.Sprintf(metric, "unreported", "dropout", 2))
+	var inspection core.Inspection
+	ledger.adjustInspection(&inspection)
+	study := *inspection.Snapshot.Membership.GetStudy(2)
+	study.IsPaused = true
+	inspection.Snapshot.Membership.PutStudy(study)
+	ledger.requireMetrics(t, fmt.Sprintf(metric, "", "", 0))
 }
 
 func TestStudyMetricsCoverAlertRulesAndManual(t *testing.T) {
@@ -148,7 +175,7 @@ func TestBudgetWarningPrecedesTheEndOfTheWorkstationsBudgets(t *testing.T) {
 		ledger.requireMetrics(t, fmt.Sprint("fedledger_privacy_remaining_rounds ", remainingCount))
 		var notices noticeList
 		inspection := &core.Inspection{Status: &ledger.status, Membership: &ledger.members}
-		notices.addPrivacy(new(history).listStudies(inspection, nil)[0])
+		notices.addPrivacy(new(history).listStudies(inspection, nil, "")[0])
 		expected := fmt.Sprintf("30 rounds remain, but only %d for a workstation that has uploaded to each aborted "+
 			"round. Releases without noise since protocol 5: 7.", remainingCount)
 		if !strings.HasSuffix(notices[0].Text, expected) || fmt.Sprint(notices[0].Severity) != expectedSeverity {
@@ -184,11 +211,13 @@ func TestStudiesInBrowser(t *testing.T) {
 		browser.WaitForText(ctx, t, "#problem", notice)
 	}
 	browser.WaitForTexts(ctx, t, map[string]string{
-		"#round":                         "Round 7 · lung",
-		"#studies tbody tr:nth-child(2)": "0 of 200differential" + markupName + "25% of the privacy budget spent",
-		"#evaluation-title":              "Model quality of liver",
-		"#metric-0":                      "Model of round 4: 0.75",
-		"#rounds tbody tr:first-child":   "6liver",
+		"#round":                              "Round 7 · lung",
+		"#studies tbody tr:nth-child(2)":      "0 of 200differential" + markupName + "epsilon ",
+		"#studies tr:has(#study-1) .critical": "active, aborting",
+		"#credit-period":                      "Samples of all studies in rounds 1 to 6",
+		"#evaluation-title":                   "Model quality of liver",
+		"#metric-0":                           "Model of round 4: 0.75",
+		"#rounds tbody tr:first-child":        "6liver",
 	})
 	requireSuccess(t, chromedp.Do(ctx, chromedp.Click(chromedp.CSS("#study-1"))))
 	browser.WaitForText(ctx, t, "#studies [aria-current]", "lung")

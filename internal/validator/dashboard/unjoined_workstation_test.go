@@ -1,39 +1,36 @@
 package dashboard
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
-	"tavora.example/fedledger/internal/testing/knownissue"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
 func TestLookupOutsideAStudyDoesNotDenyTheEnrollment(t *testing.T) {
-	cluster := nodetest.NewCluster(t, 4, 1)
+	cluster := nodetest.NewCluster(t, 4, 2)
 	id := cluster.CreateStudy(nodetest.StudyOptions{Name: "lung", Hospitals: []int{0, 1, 2, 3}, ParameterCount: 2})
 	joined := cluster.JoinStudy(id, 0, 1, 2)
-	checkLookup := func(participants []*nodetest.Workstation) error {
-		cluster.RunRound(participants...)
+	const lastID = 7
+	requireReason := func(expected string) {
+		t.Helper()
+		roundNumber := cluster.RunRound(joined...).Round
 		cluster.RunFor(time.Second)
 		inspection := cluster.Validators[0].Node.Inspect()
-		name := inspection.Membership.Workstations[3].Name
 		response := httptest.NewRecorder()
-		findReceipt(inspection, inspection.Status.Round-1, name).ServeHTTP(response, nil)
-		text := strings.TrimSpace(response.Body.String())
-		if response.Code != http.StatusNotFound || !strings.Contains(text, "The round was published") {
-			t.Fatalf("status %d with %q, expected no credit in a published round", response.Code, text)
+		findReceipt(inspection, roundNumber, inspection.Membership.Workstations[lastID].Name).ServeHTTP(response, nil)
+		if response.Code != http.StatusNotFound || !strings.Contains(response.Body.String(), expected) {
+			t.Errorf("status %d with %q, expected 404 with %q", response.Code, response.Body, expected)
 		}
-		if strings.Contains(text, "not enrolled") {
-			return fmt.Errorf("the answer for an enrolled workstation is %q", text)
-		}
-		return nil
 	}
-	knownissue.ExpectFailure(t, "a workstation outside the round's study is described as not enrolled",
-		func() error { return checkLookup(joined) })
+	requireReason("its hospital had not joined the round's study")
+	otherName := cluster.Genesis.Membership.Workstations[lastID-1].Name
+	cluster.SubmitConsent(3, membership.Consent{Study: id, Workstations: []string{otherName}})
+	requireReason("only with other workstations")
 	cluster.JoinStudy(id, 3)
-	cluster.RequireNoError(checkLookup(joined))
+	requireReason("it was absent")
 }

@@ -36,11 +36,11 @@ export const createTag = (className, label) => createElement("span", { className
 export const createFigure = (value, caption) =>
   [createElement("strong", {}, value), " ", createElement("span", { className: "muted" }, caption)];
 
-/** Returns the command with which an auditor gets the credit of the rounds from first to last. */
+/** Returns the command with which an auditor gets the credit of the rounds from first to last, from its copy in log. */
 export const createStatementCommand = (first, last) =>
-  createElement("code", {}, "fedledger audit statement ", createElement("span", { className: "nowrap" }, `--rounds ${first}-${last}`));
+  createElement("code", {}, "fedledger audit statement ", createElement("span", { className: "nowrap" }, `--rounds ${first}-${last}`), " log");
 
-/** Returns noneText if all ended rounds are known. A light gateway knows those since its start, and a log can have a gap. */
+/** Returns noneText if all ended rounds are known. A light gateway fetches them after its start, and a log can have a gap. */
 export function describeNoResult({ status, results }, noneText) {
   const firstKnownRound = results[0]?.round ?? status.round;
   if (firstKnownRound === 1) return noneText;

@@ -9,7 +9,7 @@ const minLabelWidthPixels = 56;
 
 /** Returns {round, value, text, className} for each evaluation of the metric with name, by the round of its model. */
 function listPoints(state, name) {
-  return state.results.flatMap((result) => {
+  return state.study_results.flatMap((result) => {
     const { evaluation } = result;
     const metric = evaluation?.metrics.find((candidate) => candidate.name === name);
     if (!metric) return [];
@@ -26,33 +26,31 @@ export const formatMetric = ({ value, noise }, result) =>
   formatValue(Number(value)) + (Number(noise) ? ` ± ${Number(Number(noise).toPrecision(2))}` : "") +
   (result.weight_capped_count + result.weight_raised_count > 0 ? " (adjusted weights)" : "");
 
-/** Returns a sentence if a proposal has replaced the model at the end of the round of result. */
-export function describeReplacement({ round, replacement }) {
-  if (!replacement) return undefined;
-  if (replacement.kind_unknown) return `Round ${round} ended with a rollback or a replacement of the model.`;
-  return replacement.rollback
-    ? `Round ${round} ended with a rollback to the model of round ${replacement.restored_round}.`
-    : `Round ${round} ended with a replacement of the model.`;
+/** Returns a sentence about the replacement of a model, which may be of another study than its round. */
+export function describeReplacement(state, { round, study, rollback: isRollback, restored_round: restoredRound }) {
+  const suffix = state.studies ? ` in study ${getStudyName(state, study)}` : "";
+  return `Round ${round} ended with ${isRollback ? `a rollback to the model of round ${restoredRound}` : "a replacement of the model"}${suffix}.`;
 }
 
-/** Returns the label of a replacement. */
-function formatReplacement(replacement) {
-  if (replacement.kind_unknown) return "changed";
-  return replacement.rollback ? "rollback" : "replaced";
+function describeEmptyCurve({ study_results: results, earlier_results: hasEarlierResults }) {
+  if (results.some((result) => result.outcome === "published")) return "Too few reports";
+  if (!hasEarlierResults) return "No published round yet";
+  return results.length === 0 ? "No result is known here yet" : `No published round since round ${results[0].round}`;
 }
 
-/** Draws points, and a vertical line for each of replacedResults. */
-function drawCurve(id, points, replacedResults) {
+/** Draws the metric with name, and a vertical line for each of replacements. */
+function drawCurve(id, state, name, replacements) {
+  const points = listPoints(state, name);
   const { width, height } = getElement(id).getBoundingClientRect();
   if (points.length === 0) {
-    setContent(id, createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "Too few reports"));
+    setContent(id, createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, describeEmptyCurve(state)));
     return;
   }
   const values = points.map((point) => point.value);
   const step = chooseTickStep(Math.max(...values) - Math.min(...values) || 1);
   const firstTick = Math.floor(Math.min(...values) / step);
   const tickCount = Math.max(1, Math.ceil(Math.max(...values) / step) - firstTick);
-  const rounds = [...points, ...replacedResults].map(({ round }) => round);
+  const rounds = [...points, ...replacements].map(({ round }) => round);
   const firstRound = Math.min(...rounds);
   const lastRound = Math.max(firstRound + 1, ...rounds);
   const roundWidth = Math.max(1, width - margin.left - margin.right) / (lastRound - firstRound);
@@ -70,13 +68,13 @@ function drawCurve(id, points, replacedResults) {
   for (let round = lastRound; round >= firstRound; round -= Math.ceil(minLabelWidthPixels / roundWidth)) {
     shapes.push(createShape("text", { x: getX(round), y: height - 4, "text-anchor": "middle" }, round));
   }
-  for (const result of replacedResults) {
-    const x = getX(result.round);
+  for (const replacement of replacements) {
+    const x = getX(replacement.round);
     const y = margin.top + plotHeight;
     const label = x > width / 2 ? { x: x - 5, "text-anchor": "end" } : { x: x + 5 };
-    shapes.push(createShape("g", { class: "replacement" }, createShape("title", {}, describeReplacement(result)),
+    shapes.push(createShape("g", { class: "replacement" }, createShape("title", {}, describeReplacement(state, replacement)),
       createShape("line", { x1: x, x2: x, y1: margin.top, y2: y }),
-      createShape("text", { ...label, y: y - 5 }, formatReplacement(result.replacement))));
+      createShape("text", { ...label, y: y - 5 }, replacement.rollback ? "rollback" : "replaced")));
   }
   const coordinates = points.map(({ round, value }) => `${getX(round)},${getY(value)}`);
   shapes.push(createShape("polyline", { points: coordinates.join(" ") }));
@@ -96,16 +94,24 @@ function describeSummary(state) {
   return hasLastingDrop ? `${best} Lasting drop: for ${summary.drop_round_count} evaluations, ${name} has been well short of it.` : best;
 }
 
-export function renderEvaluation(ledgerState) {
-  const id = ledgerState.selected_study;
-  const state = { ...ledgerState, results: ledgerState.results.filter((result) => result.study === id) };
+/** Returns a sentence if the plots lack the study's first rounds. */
+function describeCut(state) {
+  const { study_results: [first], earlier_results: hasEarlierResults, selected_study: id } = state;
+  if (!hasEarlierResults || !first) return "";
+  return `The plots begin with round ${first.round}; 'fedledger model history --last 0${id ? ` --study ${getStudyName(state, id)}` : ""}' has all.`;
+}
+
+export function renderEvaluation(state) {
+  const id = state.selected_study;
   setContent("evaluation-title", state.studies || id ? `Model quality of ${getStudyName(state, id)}` : "Model quality");
   const names = state.evaluation.metric_names;
   getElement("evaluation").hidden = names.length === 0;
   getElement("evaluation-note").className = state.evaluation.lasting_drop ? "drop" : "muted";
   setContent("evaluation-note", describeSummary(state));
-  const replacedResults = state.results.filter((result) => result.replacement);
-  setContent("replacements", ...replacedResults.slice(-1).map((result) => `${describeReplacement(result)} The best model is chosen from then on.`));
+  const firstRound = state.earlier_results ? state.study_results[0]?.round ?? 0 : 0;
+  const replacements = state.replacements.filter(({ study, round }) => study === id && round >= firstRound);
+  const notes = replacements.slice(-1).map((replacement) => `${describeReplacement(state, replacement)} The best model is chosen from then on.`);
+  setContent("replacements", [...notes, describeCut(state)].join(" ").trim());
   const plots = getElement("metric-plots");
   if (plots.dataset.names !== names.join()) {
     plots.dataset.names = names.join();
@@ -113,5 +119,5 @@ export function renderEvaluation(ledgerState) {
       createElement("figcaption", {}, name),
       createShape("svg", { id: `metric-${index}`, class: "plot", role: "img", "aria-label": `${name} by round` }))));
   }
-  names.forEach((name, index) => drawCurve(`metric-${index}`, listPoints(state, name), replacedResults));
+  names.forEach((name, index) => drawCurve(`metric-${index}`, state, name, replacements));
 }

@@ -29,5 +29,5 @@ export function renderFindings({ results, findings, mask_layer_count: maskLayerC
     createElement("span", { className: "badge guilty" }, "Guilty"), createElement("span", {}, `Round ${round}`),
     createElement("span", {}, ...group.flatMap(({ hospital }, index) => [index > 0 ? ", " : "", createElement("bdi", {}, hospital)]))));
   setContent("findings", ...rows);
-  setContent("no-findings", rows.length === 0 ? "No hospital has a verdict." : "");
+  setContent("no-findings", rows.length === 0 ? results[0]?.round > 1 ? `No hospital has a verdict since round ${results[0].round}.` : "No hospital has a verdict." : "");
 }

@@ -6,7 +6,8 @@ import { describePeriod, lossLabels } from "./rounds.js";
 // The arguments of createTag for each state in the round in progress.
 const progressTags = {
   credited: ["done", "credited"], dropout: ["info", "checked in"], no_roster: ["info", "checked in"],
-  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], paused: ["idle", "paused"], "": ["idle", "unknown"],
+  absent: ["idle", "no check-in"], suspended: ["critical", "suspended"], paused: ["idle", "paused"],
+  excluded: ["idle", "not in this round"], "": ["idle", "unknown"],
 };
 
 function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: round, last_lost_state: state, report }, isStandby) {
@@ -19,20 +20,20 @@ function describeLoss({ consecutive_lost_count: lostCount, last_lost_round: roun
     lines.push(createElement("div", { className: "muted" },
       `Agent, round ${report.round}: ${report.outcome.replace("_", " ")}: `, createElement("bdi", {}, report.reason)));
   } else if (!isStandby && lostCount > 1 && (state === "absent" || state === "dropout")) {
-    lines.push(createElement("div", { className: "muted" }, "No report: check that the agent runs"));
+    lines.push(createElement("div", { className: "muted" }, "No report: check that the agent runs and serves the study"));
   }
   return lines;
 }
 
-function renderOwnSamples({ credit, credit_first_round: firstRound, last_round: lastRound }) {
+function renderOwnSamples({ credit, credit_first_round: firstRound, last_round: lastRound }, hasStudies) {
   const unpublished = ["aborted", "failed"].filter((outcome) => credit[`${outcome}_samples`] > 0)
     .map((outcome) => ` · ${formatCount(credit[`${outcome}_samples`])} in ${outcome} rounds`);
-  setContent("own-samples", ...(firstRound ? createFigure(formatCount(credit.published_samples), `samples in published rounds${unpublished.join("")}`) : []));
+  setContent("own-samples", ...(firstRound ? createFigure(formatCount(credit.published_samples), `samples in published rounds${hasStudies ? " of all studies" : ""}${unpublished.join("")}`) : []));
   setContent("own-statement", ...(firstRound ? ["As in ", createStatementCommand(firstRound, lastRound)] : []));
 }
 
-export function renderOwnHospital({ own, status, paused: isPaused }) {
-  renderOwnSamples(own);
+export function renderOwnHospital({ own, status, paused: isPaused, studies }) {
+  renderOwnSamples(own, Boolean(studies));
   const { credited: creditedCount = 0, ...lostCounts } = own.counts;
   const totalCount = Object.values(own.counts).reduce((sum, count) => sum + count, 0);
   const losses = Object.entries(lostCounts).map(([state, count]) => `${formatCount(count)} ${lossLabels[state]}`);

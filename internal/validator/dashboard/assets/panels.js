@@ -68,7 +68,7 @@ export function renderRound({ status, deadline, paused, results }) {
     : `${describeNoResult({ status, results }, "No ended round yet")}.`);
   const unpublished = results.filter((result) => result.abort_reason && !result.idle && !result.repeated);
   setContent("last-abort", ...(unpublished.length === 0 ? [] : [
-    `${unpublished.length} of the last ${results.length} rounds aborted or failed, most recently round `,
+    `${unpublished.length} of the last ${results.length} ${last.round - results[0].round < results.length ? "" : "known "}rounds aborted or failed, most recently round `,
     createRoundButton("last-abort", unpublished.at(-1).round), "."]));
 }
 
@@ -101,7 +101,7 @@ export function renderPlots({ status, timings, results }) {
     }),
   });
   drawPlot("dropout-plot", {
-    lastRound, unit: "", minMaximum: 4, emptyText: describeNoResult({ status, results }, "No ended round yet"),
+    lastRound, unit: "", minMaximum: 4, emptyText: describeNoResult({ status, results }, "No ended round with training yet"),
     bars: results.filter((result) => !result.idle).map((result) => ({
       round: result.round, segments: [[result.outcome, result.dropout_count]],
       description: `${result.outcome}, ${result.dropout_count} of ${result.dropout_count + result.contribution_count} dropped out`,
@@ -120,7 +120,7 @@ export function renderCredits(pageState) {
   setContent("no-credits", matches.length === 0 ? `No hospital's name contains "${filter}".` : "");
   const [first, last] = [results[0], results.at(-1)];
   setContent("credit-period", ...(first
-    ? [`Samples in rounds ${first.round} to ${last.round}, as in `, createStatementCommand(first.round, last.round)]
+    ? [`Samples${pageState.studies ? " of all studies" : ""} in rounds ${first.round} to ${last.round}, as in `, createStatementCommand(first.round, last.round)]
     : [describeNoResult(pageState, "No ended round yet")]));
   const countUnpublished = (credit) => credit.aborted_samples + credit.failed_samples;
   const maximum = Math.max(...credits.map((credit) => credit.published_samples + countUnpublished(credit)));

@@ -30,7 +30,7 @@ export function drawPlot(id, { bars, lastRound, unit, minMaximum, emptyText }) {
   const firstRound = Math.max(1, lastRound - slotCount + 1);
   const visibleBars = bars.filter((bar) => bar.round >= firstRound);
   if (visibleBars.length === 0) {
-    setContent(id, createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, emptyText));
+    setContent(id, createShape("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, bars.length > 0 ? `None in the last ${slotCount} rounds` : emptyText));
     return;
   }
   const maximum = Math.max(minMaximum, ...visibleBars.map((bar) => bar.segments.reduce((sum, [, value]) => sum + value, 0)));

@@ -54,7 +54,9 @@ export function renderPastRounds(state) {
     button.tabIndex = round === (missing.round || results.at(-1).round) ? 0 : -1;
     return button;
   };
-  const listDetails = (result) => [describeResult(result), describeAdjustments(result), describeReplacement(result)].filter(Boolean)
+  const listReplacements = (result) => state.replacements.filter(({ round }) => round === result.round)
+    .map((replacement) => describeReplacement(state, replacement));
+  const listDetails = (result) => [describeResult(result), describeAdjustments(result), ...listReplacements(result)].filter(Boolean)
     .map((text) => createElement("div", {}, text)).concat(describeWaits(state, result.round, 1));
   const formatPhase = (phase) => (result) => {
     const timing = timings.find((candidate) => candidate.round === result.round);

@@ -15,20 +15,30 @@ function createStudyButton({ id, name }, selectedId) {
   return button;
 }
 
-function listNotes({ query: isQuery, privacy_budget: budget, unpublished_count: unpublishedCount, evaluation, state }) {
+function describeBudget({ spent_epsilon: spent, paid_epsilon: paid, max_epsilon: maximum }) {
+  return `epsilon ${spent} of ${maximum} spent${paid > spent ? `, or up to ${paid} at a workstation that has uploaded to aborted rounds` : ""}`;
+}
+
+function listNotes(study) {
+  const { query: isQuery, without_answer: lacksAnswer, reason, unpublished_count: unpublishedCount, evaluation, state } = study;
   return [
-    isQuery && "query",
-    budget && `${Math.round(100 * budget.spent_rho / budget.max_rho)}% of the privacy budget spent`,
+    isQuery && (lacksAnswer ? `query, ended without an answer${reason ? ` (${reason})` : ""}` : "query"),
+    study.privacy_budget && describeBudget(study),
     state === "active" && unpublishedCount > 0 && `${unpublishedCount} unpublished in a row`,
     evaluation.lasting_drop && "model degraded",
   ].filter(Boolean).join(" · ");
+}
+
+function createStateTag({ state, aborting: isAborting, unpublished_count: unpublishedCount, without_answer: lacksAnswer }) {
+  if (state === "active" && (isAborting || unpublishedCount > 1)) return createTag("critical", "active, aborting");
+  return createTag(lacksAnswer ? "warning" : stateClasses[state], state.replaceAll("_", " "));
 }
 
 export function renderStudies({ studies = [], selected_study: selectedId = 0 }) {
   getElement("studies-panel").hidden = studies.length === 0;
   setTable("studies", studies.toSorted((left, right) => (left.state === "ended") - (right.state === "ended")), [
     ["Study", (study) => createStudyButton(study, selectedId), "name"],
-    ["State", ({ state }) => createTag(stateClasses[state], state.replaceAll("_", " "))],
+    ["State", createStateTag],
     ["This hospital", ({ participation }) => participation === "none" ? "" : createTag(participationClasses[participation], participation)],
     ["Joined", (study) => `${study.joined_count} of ${study.participant_count}`, "number"],
     ["Rounds", ({ release_count: count, rounds }) => formatCount(count) + (rounds ? ` of ${formatCount(rounds)}` : ""), "number"],
