@@ -235,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [The dashboard disagreed with the commands](bug-dashboard-disagreed-with-the-commands.md) | |
 | [A hospital that was admitted again accepted no policy](bug-readmitted-hospital-accepts-no-policy.md) | |
 | [A restarted agent downloaded its model again](bug-restart-repeated-a-download.md) | |
 | [A restart discarded a result that was trained in advance](bug-restart-discarded-a-trained-result.md) | |
