@@ -150,6 +150,9 @@ func (attempt *attempt) callForStudy(ctx context.Context, request protocol.Reque
 			refusal.Code = protocol.RefusalLate // It becomes ErrStudyEnded, of which only readers get a proof.
 		}
 	}
+	if list.MayBeOutdated && refusal.Code == protocol.RefusalNotJoined {
+		return nil, fmt.Errorf("%w, and may have missed a join of study %q", errNotReady, client.study)
+	}
 	// The own hospital could leave the study anyway, and is the only one that answers behind a firewall.
 	if attempt.isAtOwnGateway() {
 		return nil, &OutcomeError{Outcome: finalOutcomes[refusal.Code], Round: request.Round, Reason: refusal.Reason}

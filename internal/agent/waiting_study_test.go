@@ -100,3 +100,24 @@ func TestRestartedStudyTakesTheLaterAddressOfAnother(t *testing.T) {
 		cluster.waitForCredits(0, "lung", 1)
 	})
 }
+
+// The validator may have missed a join, so its workstations must go on to other gateways.
+func TestIsolatedValidatorDoesNotRefuseAStudy(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := newStudyCluster(t)
+		cluster.createStudy(membership.Plan{Name: "lung"}, nil, nil, 1, 2, 3)
+		for index := 1; index < hospitalCount; index++ {
+			cluster.stopValidators[index]()
+		}
+		time.Sleep(10 * time.Second)
+		cluster.startStudyAgent(0, Options{Study: "lung"})
+		time.Sleep(20 * time.Second)
+		if state, err := cluster.getDirectory(0).GetStudyDirectory("lung").LoadStudyState(); state != "" {
+			t.Errorf("the state is %q with error %v, expected none", state, err)
+		}
+		for index := 1; index < hospitalCount; index++ {
+			cluster.startValidator(index)
+		}
+		cluster.waitForState(0, "lung", stateRefusedPrefix)
+	})
+}

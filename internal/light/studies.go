@@ -225,6 +225,9 @@ func (source readerSource) AnswerTask() {
 func (source readerSource) AnswerStudyList() {
 	request := protocol.Request{Operation: protocol.ListStudies, StudyName: source.request.StudyName}
 	if fetched := source.light.reader.readAgreed(request); fetched != nil {
-		source.respond(protocol.Response{Refusal: fetched.Refusal, Studies: fetched.Studies})
+		source.respond(protocol.Response{
+			Refusal: fetched.Refusal, Studies: fetched.Studies,
+			MayBeOutdated: request.StudyName != "" && (fetched.MayBeOutdated || !source.light.IsReady()),
+		})
 	}
 }

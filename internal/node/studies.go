@@ -105,6 +105,7 @@ func (source *logSource) AnswerStudyList() {
 	response := &protocol.Response{}
 	studies := members.ListStudies()
 	if name := source.request.StudyName; name != "" {
+		response.MayBeOutdated = !source.node.IsReady()
 		studies = slices.DeleteFunc(studies, func(study *membership.Study) bool { return study.GetName() != name })
 		if id, isKnown := members.FindStudy(name); isKnown && len(studies) == 0 {
 			response.Studies = []protocol.StudyStatus{{ID: id, Name: name, IsEnded: true}} // It is deleted.

@@ -200,6 +200,8 @@ type Response struct {
 	StudyRecords  []StudyRecord        `cbor:",omitempty"`
 	Proofs        []auditlog.Proof     `cbor:",omitempty"`
 	Head          *BatchCertificate    `cbor:",omitempty"`
+	// MayBeOutdated accompanies the Studies of a Request.StudyName if the gateway is not ready.
+	MayBeOutdated bool `cbor:",omitempty"`
 	// Workstations answers ListEnrollments.
 	Workstations []membership.Workstation `cbor:",omitempty"`
 	// HasNewGateways replaces the answer if a later round has other gateways than Request.KnownGateways.
