@@ -235,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [An isolated validator kept its workstations out of a study](bug-isolated-validator-refused-a-study.md) | |
 | [The dashboard disagreed with the commands](bug-dashboard-disagreed-with-the-commands.md) | |
 | [A hospital that was admitted again accepted no policy](bug-readmitted-hospital-accepts-no-policy.md) | |
 | [A restarted agent downloaded its model again](bug-restart-repeated-a-download.md) | |
