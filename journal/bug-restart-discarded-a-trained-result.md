@@ -4,6 +4,6 @@
 - **Symptom.** A restart between a run and its round lost the run. Late in a long `training_time`, no second one fits.
 - **Cause.** The result was in memory only. The review had kept it there because a file would be an unmasked update, and could reach a second round.
 - **Fix.** It is in `advance-result` until its round has ended, encrypted like [the held update](bug-held-update-in-plaintext.md). A later process uses it only for the same task number, model, configuration, data version and command.
-  The ledger seals one roster for each task number. A trainer that repeats its update to the new process gets that round's outcome.
+  The ledger seals one roster for each task number. A trainer that repeats its update to the new process gets that round's outcome. A query's answer is not stored, because a site may restart to correct its table.
 - **Cost.** One synced write of the trained file for each task with a training time, beside the check-in. A restart no longer makes a socket trainer train the task again.
 - **Tests.** `agent.TestResultThatWasTrainedInAdvanceOutlastsARestart` failed before. `TestStoredResultOfAWithdrawnTaskIsDiscarded` checks the other direction.

@@ -41,3 +41,23 @@ func TestWorkstationsThatHaveFailedOverEndTheBackoff(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A faulty validator could state the same without any workstation.
+func TestOneValidatorDoesNotEndABackoffForHospitalsInService(t *testing.T) {
+	t.Parallel()
+	cluster := newPausedCluster(t)
+	named, other := startStudy(cluster, "first", 5), startStudy(cluster, "second", 7)
+	runUntilBackoff(t, cluster, named, other)
+	if cluster.GetSnapshot().OpenStudy == named[0].Study {
+		named = other
+	}
+	for _, workstation := range named {
+		workstation.Home = cluster.Validators[3]
+	}
+	expected := cluster.GetSnapshot().Domain.Round
+	awaitRound(cluster, named...)
+	cluster.RunFor(20 * time.Second)
+	if actual := cluster.GetSnapshot().Domain.Round; actual != expected {
+		t.Errorf("the round is %d, expected %d", actual, expected)
+	}
+}

@@ -23,4 +23,19 @@ var workstationStudyBugs = []bug{{
 	name: "study: a withdrawn task's run goes on", file: "agent/advance_run.go",
 	original: " || !agent.advance.task.IsSame(task)", replacement: "",
 	detectors: []string{"agent.TestResultOutlastsAPostponedRoundButNotAPause"},
+}, {
+	name: "agent: a stored result is submitted for a later task", file: "agent/advance_result_file.go",
+	original:    " && stored.Round == source.GetTaskNumber()",
+	replacement: "",
+	detectors:   []string{"agent.TestStoredResultOfAWithdrawnTaskIsDiscarded"},
+}, {
+	name: "agent: a gateway's list certifies any name", file: "../workstation/certified_name.go",
+	original:    "index < 0 || digest != opening.GetEnrollmentDigest(client.hospital)",
+	replacement: "index < 0",
+	detectors:   []string{"../workstation.TestOnlyGatewayCannotDenyAReplacedKeysCreditBeforeTheFirstCredit"},
+}, {
+	name: "agent: one validator ends a backoff for all hospitals", file: "node/awaited_studies.go",
+	original:    "bypassedCount = 1",
+	replacement: "bypassedCount++",
+	detectors:   []string{"node.TestOneValidatorDoesNotEndABackoffForHospitalsInService"},
 }}
