@@ -29,6 +29,7 @@ round's privacy budget.
 ## What the next release must do
 
 - Accept only a snapshot of version 5 with `IsHalted`, from its disk or from a peer, and convert it.
+- After a halt of protocol 6, apply the [revocations](bug-halt-refuses-revocations.md) of the halted round.
 - Skip each later payload of protocol 5, but count the authors of the idle notices of that round and epoch. If they are a quorum before
   the first payload of its own, the halt has ended and the old program must run. Both events are in one chain, so all validators agree.
 - Mark the data directory only after its first payload is final, so that this return stays possible.

@@ -151,7 +151,9 @@ func (executor *Executor) executeAction(
 	case action.IsVote() && executor.current.Hospitals[hospital].IsMember:
 		return 0, nil, fmt.Errorf("hospital %q is a member, and only hospitals with a validator propose and vote", name)
 	case action.EndHalt:
-		return 0, nil, errNotHalted // A halted round executes no submission.
+		return 0, nil, errNotHalted // That vote is an idle notice.
+	case executor.isHalted && !executor.isAllowedInHalt(action):
+		return 0, nil, ErrHalted
 	case action.Propose != nil:
 		proposalID, entry, err = executor.openProposal(name, action.Propose)
 	case action.Approve != 0:

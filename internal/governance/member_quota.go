@@ -25,7 +25,7 @@ func ComputeMemberQuota(hospitals []membership.Hospital, member identity.Hospita
 
 // checkRevocationReserve refuses a submission after which member could not revoke all its workstations in this round.
 func (executor *Executor) checkRevocationReserve(member identity.HospitalIndex, submission *Submission) error {
-	if len(submission.Action.Revoke) > 0 || submission.Action.RevokeStandby {
+	if submission.Action.IsRevocation() {
 		return nil
 	}
 	quotaBytes := ComputeMemberQuota(executor.current.Hospitals, member).BodyBytes

@@ -50,7 +50,7 @@ func (submitter *actionSubmitter) submitAction(
 		index: submitter.state.Governance.GetActionCount(self),
 	}
 	if position != submitter.submitted && position.index < governance.MaxActionsPerRound &&
-		!submitter.state.Snapshot.IsHalted {
+		(!submitter.state.Snapshot.IsHalted || action.IsRevocation()) {
 		submitter.submitted = position
 		submission := governance.Submission{Index: position.index, Nonce: nonce, Action: *action}
 		submitter.ledger.Submit(protocol.PayloadGovernance, wire.Encode(submission))

@@ -100,7 +100,7 @@ func (source *logSource) AdvanceOperatorTask() {
 		request.Respond(&protocol.Response{Body: source.task.body})
 	case request.Action.EndHalt:
 		source.advanceHaltVote()
-	case state.Snapshot.IsHalted:
+	case state.Snapshot.IsHalted && !request.Action.IsRevocation():
 		request.Refuse(protocol.RefusalInvalid, "%v", governance.ErrHalted)
 	default:
 		node.actions.submitAction(node.roleManager.roles.self.GetHospital(), source.task.nonce, request.Action)

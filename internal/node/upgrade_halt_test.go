@@ -116,7 +116,7 @@ func TestHaltWaitsForTheRoundAndReachesEveryValidator(t *testing.T) {
 	if !slices.Equal(voters, []string{"hospital-0"}) {
 		t.Errorf("the wiped validator has the votes of %q, expected that of hospital-0", voters)
 	}
-	requireRefusedAction(t, lagging, &governance.Action{Revoke: []string{"any"}}, "halted the ledger for an upgrade")
+	requireRefusedAction(t, lagging, &governance.Action{Withdraw: 1}, "halted the ledger for an upgrade")
 	endHalt(cluster, 1, 3)
 	cluster.RunFor(time.Second)
 	cluster.RunRound(cluster.Workstations...)

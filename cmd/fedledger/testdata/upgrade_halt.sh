@@ -16,7 +16,8 @@ done
 log_size=$(get_log_size north)
 expect_output 'governance end-halt' fedledger doctor --directory north
 expect_output 'halted the ledger' fedledger governance show --directory south
-expect_failure 'halted the ledger' fedledger hospital revoke north-ct --directory north
+expect_failure 'halted the ledger' fedledger hospital enroll north.csv --directory north
+fedledger hospital revoke north-mri --directory north
 wait_until grep 'halted for an upgrade' north-ct.log
 
 # The halt and a vote to end it outlast a restart of all validators.
@@ -32,3 +33,5 @@ fedledger validator status --directory east --wait-rounds 1
 wait_until is_credited north-ct
 audit_log
 grep '"outcome":"aborted".*a quorum ended the halt without an upgrade' log/entries.jsonl
+halted_round=$(grep 'a quorum ended the halt' log/entries.jsonl | grep -o '"round":[0-9]*,')
+grep "\"type\":\"workstation\",$halted_round.*north-mri.*\"revoked\":true" log/entries.jsonl

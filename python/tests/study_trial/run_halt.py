@@ -34,9 +34,8 @@ def try_commands(consortium):
             result = run_command(*command, "--directory", name, check=False)
             expect(f"{command[-1]} names the halt at {name}", "halted" in result.stdout, result.stdout + result.stderr)
     for name in ["h1", "m0"]:
-        for command in (["hospital", "revoke", f"{name}-b"], ["study", "leave", "exact"]):
-            result = run_command(*command, "--directory", name, "--timeout", "10s", check=False)
-            expect(f"{name} refuses {command[1]}", result.returncode and "halted" in result.stderr, result.stderr)
+        result = run_command("study", "leave", "exact", "--directory", name, "--timeout", "10s", check=False)
+        expect(f"{name} refuses leave", result.returncode and "halted" in result.stderr, result.stderr)
     result = run_command("governance", "end-halt", "--directory", "m0", "--timeout", "10s", check=False)
     expect("a member cannot vote to end the halt", result.returncode, result.stderr)
     for name, study in [("m0-a", "default"), ("m0-a", "noisy"), ("m1-a", "packed"), ("h2-a", "cohort")]:
