@@ -5,6 +5,7 @@ import (
 
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round/migration"
+	"tavora.example/fedledger/internal/wire"
 )
 
 // legacyRound executes the blocks of a round that an earlier protocol version opened.
@@ -48,6 +49,10 @@ func (state *State) migrateBlock(block *protocol.FinalizedBlock) (entries [][]by
 	}
 	if next != nil && !next.IsBeforeProtocol6() {
 		next.Governance.AddPreconditions(&next.Membership)
+		// With a schedule, trainers may have only submit_timeout, and a task states the settings.
+		if !next.isScheduled() && next.Task.Digest == (wire.Digest{}) {
+			next.Membership.Settings.UpgradeSubmitTimeout()
+		}
 	}
 	return entries, next
 }
