@@ -128,6 +128,15 @@ func (membership *Membership) GetMinNeighborCount() int {
 	return membership.Terms.CollusionLimit + 1
 }
 
+// FindEvaluatedStudy returns the study of the model with digest, if study is a query that evaluates it. Only those that
+// may read both studies get that model.
+func (study *Study) FindEvaluatedStudy(digest wire.Digest) (id StudyID, isFound bool) {
+	if query := study.GetQuery(); query != nil && query.EvaluatedModel == digest {
+		return query.EvaluatedStudy, true
+	}
+	return 0, false
+}
+
 // ListEvaluatedModels returns the models of study id that queries still need.
 func (membership *Membership) ListEvaluatedModels(id StudyID) (digests []wire.Digest) {
 	for _, study := range membership.ListStudies() {

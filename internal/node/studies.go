@@ -50,8 +50,16 @@ func newArtifactIndex(state *round.State) artifactIndex {
 // isArtifactReadable reports whether the peer with key may read a study that retains the artifact with digest.
 func (node *Node) isArtifactReadable(key identity.PublicKey, digest wire.Digest) bool {
 	return slices.ContainsFunc(node.retained.studies[digest], func(id membership.StudyID) bool {
-		return !node.access.IsLightPeer(key) || node.access.MayReadStudy(key, node.state.Membership.GetStudy(id))
+		return !node.access.IsLightPeer(key) || node.access.MayReadStudy(key, node.state.Membership.GetStudy(id)) &&
+			node.mayReadEvaluatedStudy(key, id, digest)
 	})
+}
+
+// mayReadEvaluatedStudy holds unless digest is the model that query id evaluates, of a study that key may not read.
+func (node *Node) mayReadEvaluatedStudy(key identity.PublicKey, id membership.StudyID, digest wire.Digest) bool {
+	members := node.state.Membership
+	sourceID, isEvaluated := members.GetStudy(id).FindEvaluatedStudy(digest)
+	return !isEvaluated || node.access.MayReadStudy(key, members.GetStudy(sourceID))
 }
 
 // listManifests returns those of the studies, with the round's first.

@@ -152,5 +152,23 @@ func (request *Request) findArtifactStudy() *Study {
 		request.Refuse(protocol.RefusalInvalid, "the request has no digest")
 		return nil
 	}
-	return request.findStudy()
+	study := request.findStudy()
+	if study == nil {
+		return nil
+	}
+	// Everybody may read study 0.
+	if sourceID, _ := study.Record.FindEvaluatedStudy(*request.Digest); sourceID != 0 {
+		source := request.findOtherStudy(sourceID)
+		if source == nil || !request.checkReader(sourceID, source.Record) {
+			return nil
+		}
+	}
+	return study
+}
+
+// findOtherStudy is Source.FindStudy for study id, which is not that of request.
+func (request *Request) findOtherStudy(id membership.StudyID) *Study {
+	defer func(own membership.StudyID) { request.Study = own }(request.Study)
+	request.Study = id
+	return request.Source.FindStudy()
 }
