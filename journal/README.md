@@ -235,6 +235,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [An upgraded consortium kept a `submit_timeout` that exceeds its period](bug-upgrade-keeps-a-long-submit-timeout.md) | |
+| [A halt refused revocations](bug-halt-refuses-revocations.md) | |
+| [An evaluation served the model of a study that the hospital had left](bug-evaluation-serves-a-left-study.md) | |
 | [An isolated validator kept its workstations out of a study](bug-isolated-validator-refused-a-study.md) | |
 | [The dashboard disagreed with the commands](bug-dashboard-disagreed-with-the-commands.md) | |
 | [A hospital that was admitted again accepted no policy](bug-readmitted-hospital-accepts-no-policy.md) | |
