@@ -42,8 +42,8 @@ type Fetcher struct {
 	// sources is forgotten whenever no item is left.
 	sources   map[identity.PublicKey]*source
 	hasAnswer bool
-	// receivedAt is when the ReceivedCount of an item last grew, and answeredAt when any answer last arrived.
-	receivedAt, answeredAt time.Time
+	// receivedAt is when the ReceivedCount of an item last grew.
+	receivedAt time.Time
 }
 
 type fetch struct {
@@ -70,6 +70,10 @@ type source struct {
 	doublingCount int
 	// undoubledCount counts the repetitions since its last awaited answer that have not raised doublingCount.
 	undoubledCount int
+	// owedCount counts its requests, with their repetitions, that have no answer. answeredAt is the time of its last
+	// answer to one.
+	owedCount  int
+	answeredAt time.Time
 }
 
 // NewFetcher returns a fetcher of the answers that arrive in inbox.
@@ -241,14 +245,19 @@ func (fetcher *Fetcher) repeatRequests(work *fetch) (sentCount int) {
 		}
 		interval := 2 * fetcher.inbox.getStallTimeout() << asked.doublingCount
 		isSilent := outstanding.IsOverdue() && outstanding.countLiveBytes() == 0
-		if isSilent && min(now.Sub(work.askedAt[outstanding.from]), now.Sub(fetcher.receivedAt)) >= interval {
-			// No answer of the last interval was of use, so any that arrived was a copy, and copies may fill the link.
-			mayBePartitioned := fetcher.inbox.IsReachable != nil && now.Sub(fetcher.answeredAt) >= interval
+		if !isSilent || now.Sub(work.askedAt[outstanding.from]) < interval {
+			continue
+		}
+		// Unless an honest source has answered in the interval, the requests may be lost and no copies fill the link.
+		mayBePartitioned := fetcher.inbox.IsReachable != nil &&
+			fetcher.countAnswerers(now.Add(-interval)) <= fetcher.inbox.FaultLimit
+		if mayBePartitioned || now.Sub(fetcher.receivedAt) >= interval {
 			if mayBePartitioned && asked.undoubledCount < maxUndoubledCount {
 				asked.undoubledCount++
 			} else {
 				asked.doublingCount = min(asked.doublingCount+1, maxDoublingCount)
 			}
+			asked.owedCount++
 			work.askedAt[outstanding.from] = now
 			fetcher.inbox.Host.Send(outstanding.from, work.Request)
 			sentCount++
@@ -257,9 +266,20 @@ func (fetcher *Fetcher) repeatRequests(work *fetch) (sentCount int) {
 	return sentCount
 }
 
+// countAnswerers returns how many sources have answered a request after since.
+func (fetcher *Fetcher) countAnswerers(since time.Time) (count int) {
+	for _, other := range fetcher.sources {
+		if other.answeredAt.After(since) {
+			count++
+		}
+	}
+	return count
+}
+
 func (fetcher *Fetcher) addRequest(work *fetch, key identity.PublicKey) {
 	added := &request{Watch: fetcher.inbox.NewWatch(key, work.SizeBytes), fetch: work}
 	fetcher.getSource(key).outstanding = added
+	fetcher.getSource(key).owedCount++
 	work.requests = append(work.requests, added)
 	work.askedAt[key] = fetcher.inbox.Host.Now()
 	work.askedCount++
@@ -282,7 +302,10 @@ func (fetcher *Fetcher) declineRequest(declined *request) {
 // counts as a failure unless the owner adds it to ReceivedCount.
 func (fetcher *Fetcher) HandleAnswer(from identity.PublicKey, id any) (wasAwaited bool) {
 	fetcher.hasAnswer = true
-	fetcher.answeredAt = fetcher.inbox.Host.Now()
+	if answering := fetcher.getSource(from); answering.owedCount > 0 {
+		answering.owedCount--
+		answering.answeredAt = fetcher.inbox.Host.Now()
+	}
 	outstanding := fetcher.getSource(from).outstanding
 	wasAwaited = outstanding != nil && outstanding.fetch.ID == id
 	if wasAwaited {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -55,11 +54,7 @@ func TestFetchResumesWithoutBackoffAfterAnUndetectedPartition(t *testing.T) {
 }
 
 func TestUselessAnswersCauseNoBackoffInAnUndetectedPartition(t *testing.T) {
-	// The known issue is one doubling of the interval. A second one fails the test.
-	if err := checkResumption(true, 2*maxResumptionDelay); err != nil {
+	if err := checkResumption(true, maxResumptionDelay); err != nil {
 		t.Error(err)
 	}
-	knownissue.ExpectFailure(t, "a faulty source makes a fetch back off in a partition of under 5 s", func() error {
-		return checkResumption(true, maxResumptionDelay)
-	})
 }

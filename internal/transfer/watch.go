@@ -21,6 +21,8 @@ type Inbox struct {
 	GetTimeout func() time.Duration
 	// IsReachable, if not nil, reports whether messages have recently passed to and from a source.
 	IsReachable func(source identity.PublicKey) bool
+	// FaultLimit is how many sources can answer without showing that the others' messages pass too.
+	FaultLimit int
 }
 
 func (inbox Inbox) getStallTimeout() time.Duration {

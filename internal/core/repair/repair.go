@@ -57,7 +57,7 @@ type collection struct {
 func NewFetcher(config Config) *Fetcher {
 	inbox := transfer.Inbox{
 		Host: config.Host, TimeoutFactor: config.TimeoutFactor, Kind: wire.KindShardResponse,
-		IsReachable: config.IsReachable,
+		IsReachable: config.IsReachable, FaultLimit: config.Round.Layout.RowCount - 1,
 	}
 	return &Fetcher{
 		Config:      config,
@@ -131,11 +131,15 @@ func (fetcher *Fetcher) newItem(collected *collection) transfer.Item {
 
 // HandleResponse keeps the shard of validator index if it passes both the root and the fingerprint check.
 func (fetcher *Fetcher) HandleResponse(index identity.ValidatorIndex, response *protocol.ShardReference, body []byte) {
+	if len(fetcher.collections) == 0 {
+		return
+	}
+	// A late answer for another batch shows that the link is slow, and not cut.
+	fetcher.requests.HandleAnswer(fetcher.Round.Committee.Keys[index], response.Batch)
 	collected := fetcher.collections[response.Batch]
 	if collected == nil {
 		return
 	}
-	fetcher.requests.HandleAnswer(fetcher.Round.Committee.Keys[index], response.Batch)
 	// An empty body says that the source lacks the shard.
 	if len(body) == 0 || fetcher.isFaulty[index] || collected.shards == nil || collected.isReceived[index] {
 		return

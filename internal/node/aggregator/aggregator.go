@@ -130,7 +130,9 @@ func New(config Config) *Aggregator {
 		}),
 	}
 	aggregator.updateQuotas()
-	aggregator.sumFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindShardSum))
+	sumInbox := aggregator.getInbox(wire.KindShardSum)
+	sumInbox.FaultLimit = config.State.Layout.RowCount - 1
+	aggregator.sumFetcher = transfer.NewFetcher(sumInbox)
 	aggregator.stripeFetcher = transfer.NewFetcher(aggregator.getInbox(wire.KindStripe))
 	aggregator.StripeServer = &StripeServer{
 		host: config.Host, roundNumber: config.State.Domain.Round, committee: config.State.Committee,

@@ -1,12 +1,10 @@
 package aggregator_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/membership"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
@@ -50,22 +48,16 @@ func measureRepairResumption(t *testing.T, duration time.Duration, faultyCount i
 	return cluster.GetTime().Sub(endsAt)
 }
 
-func checkRepairResumption(t *testing.T, faultyCount int) error {
-	const duration, maxDelay = 2500 * time.Millisecond, 2 * transfer.StallTimeout
-	if delay := measureRepairResumption(t, duration, faultyCount); delay > maxDelay {
-		return fmt.Errorf("the repair resumes %v after a partition of %v, expected at most %v",
-			delay, duration, maxDelay)
-	}
-	return nil
-}
-
 // Unlike package transport, this partition discards messages.
 func TestRepairResumesSoonAfterItsRequestsWereLost(t *testing.T) {
 	t.Parallel()
-	if err := checkRepairResumption(t, 0); err != nil {
-		t.Error(err)
+	const maxDelay = 2 * transfer.StallTimeout
+	for _, duration := range []time.Duration{2500 * time.Millisecond, 4500 * time.Millisecond} {
+		for _, faultyCount := range []int{0, 4} {
+			if delay := measureRepairResumption(t, duration, faultyCount); delay > maxDelay {
+				t.Errorf("faultyCount=%d: the repair resumes %v after a partition of %v, expected at most %v",
+					faultyCount, delay, duration, maxDelay)
+			}
+		}
 	}
-	knownissue.ExpectFailure(t, "faulty sources postpone the repetition of lost requests", func() error {
-		return checkRepairResumption(t, 4)
-	})
 }
