@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"cmp"
 	"time"
 
 	"tavora.example/fedledger/internal/host"
@@ -13,6 +12,8 @@ const (
 	memoryTime = 400 * time.Millisecond
 	// After idleTime without a sample, the other traffic on the link may have changed.
 	idleTime = time.Minute
+	// minQueuedWeight, in units of memoryTime, keeps the few samples of a stalled process from lowering a later rate.
+	minQueuedWeight = 4
 	// usedFactor is the fraction of a rate from which a throughput counts as all of it.
 	usedFactor = 0.9
 	// minAssumedRate (1 Mbit/s) is the rate that a link is assumed to reach before it has carried anything.
@@ -26,9 +27,10 @@ type estimator struct {
 	floor      floor
 	approved   approvedRate
 	isMeasured bool
-	// queuedCapacity averages the capacity over the samples with a queue near targetQueue since the last idleTime.
-	// Without such a sample it is 0.
-	queuedCapacity host.Rate
+	// queuedSum is the sum of the throughputs with a queue since the last idleTime, and queuedWeight of their weights.
+	queuedSum, queuedWeight host.Rate
+	// lowestBase is the least base of the floor at those samples.
+	lowestBase host.Rate
 	// peakThroughput is the highest of all samples, or minAssumedRate.
 	peakThroughput host.Rate
 	// rate applies until expiresAt.
@@ -112,22 +114,31 @@ func (estimator *estimator) updateCapacity(added sample) {
 	estimator.isMeasured = estimator.isMeasured || added.throughput >= estimator.floor.getRate()
 	// A process that has stalled reads a burst of any rate.
 	estimator.capacity += (min(added.throughput, estimator.capacity/minShare) - estimator.capacity) * added.getWeight()
-	if added.queue >= targetQueue/2 && !added.isQueued() {
-		previous := cmp.Or(estimator.queuedCapacity, estimator.capacity)
-		estimator.queuedCapacity = previous + (estimator.capacity-previous)*added.getWeight()/2
+	if added.queue >= targetQueue/2 {
+		if estimator.queuedWeight == 0 || estimator.floor.base < estimator.lowestBase {
+			estimator.lowestBase = estimator.floor.base
+		}
+		estimator.queuedSum += added.throughput * added.getWeight()
+		estimator.queuedWeight += added.getWeight()
 	}
 }
 
-// forgetIdleGain returns to queuedCapacity once the link is idle. Gateways that share a link each gain the rate of
-// those that finish earlier, and would otherwise start the next round at far more than the link together.
+// forgetIdleGain returns to the mean throughput with a queue once the link is idle. Gateways that share a link each
+// gain the rate of those that finish earlier, and would otherwise start the next round at far more than the link.
 func (estimator *estimator) forgetIdleGain(now time.Time) {
-	if estimator.queuedCapacity > 0 && now.Sub(estimator.expiresAt) > idleTime {
-		if estimator.queuedCapacity < usedFactor*estimator.capacity {
-			estimator.capacity = estimator.queuedCapacity
-			estimator.unsampledGain = 0
-		}
-		estimator.queuedCapacity = 0
+	if estimator.queuedWeight == 0 || now.Sub(estimator.expiresAt) <= idleTime {
+		return
 	}
+	share := estimator.queuedSum / estimator.queuedWeight
+	if estimator.queuedWeight >= minQueuedWeight && share < usedFactor*estimator.capacity {
+		estimator.capacity = share
+		estimator.unsampledGain = 0
+		// The floor loses only its gain, or it would yield more to another upload in each round.
+		estimator.floor.base = min(estimator.floor.base, max(minShare*share, estimator.lowestBase))
+		estimator.floor.meanCapacity = share
+	}
+	estimator.queuedSum = 0
+	estimator.queuedWeight = 0
 }
 
 // recordPosition raises the capacity of a downlink that delivers all of it while too few validators send for a sample.

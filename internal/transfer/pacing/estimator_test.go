@@ -205,11 +205,37 @@ func TestTenGatewaysShareOneLink(t *testing.T) {
 	}
 }
 
-// Each gateway takes the others for foreign traffic, and their floors together exceed the link.
+// Each gateway takes the others for foreign traffic, and its floor gains the rate of those that finish earlier.
 func TestTenGatewaysShareOneSlowLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "gateways that share a link delay their votes", func() error {
-		return checkSharedLink(t, 300*mbit, 3)
+	if err := checkSharedLink(t, 300*mbit, 6); err != nil {
+		t.Error(err)
+	}
+}
+
+// The floors that the first round has measured can together exceed the link.
+func TestTenGatewaysShareOneVerySlowLink(t *testing.T) {
+	knownissue.ExpectFailure(t, "gateways that share a link delay their votes in their first rounds", func() error {
+		return checkSharedLink(t, 100*mbit, 3)
 	})
+}
+
+func TestAnotherUploadDoesNotTakeTheLinkOverSeveralRounds(t *testing.T) {
+	network := newNetwork(60, 100*mbit, pacing.Limits{})
+	network.startUpload(network.getQueue(uplink), time.Second)
+	minTime := host.Rate(100 * mbit).ComputeTime(len(network.peers) * shardBytes)
+	for round := range 6 {
+		network.RunFor(70 * time.Second)
+		startedAt := network.Elapsed
+		pendingCount := len(network.peers)
+		for _, peer := range network.peers {
+			message := network.newMessage(wire.KindShardDelivery, wire.PriorityQuorum)
+			network.local.Send(peer, message, shardBytes, latency, func() { pendingCount-- })
+		}
+		network.RunUntil(time.Minute, func() bool { return pendingCount == 0 })
+		if share := minTime.Seconds() / (network.Elapsed - startedAt).Seconds(); share < 0.45 {
+			t.Errorf("round %d has %.2f of the link, expected at least 0.45", round, share)
+		}
+	}
 }
 
 func TestConfiguredRatesReplaceTheEstimate(t *testing.T) {
