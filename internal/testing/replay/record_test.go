@@ -106,7 +106,7 @@ func TestRecordLedger(t *testing.T) {
 	recorder.recordRound(cluster.Workstations, addition, addition)
 	recorder.recordRound(cluster.Workstations, removal, removal)
 	recorder.recordRound(cluster.Workstations,
-		governance.Change{Kind: governance.SetAddress, Name: "hospital-3", Address: "[fe80::1%eth0]:07400"},
+		governance.Change{Kind: governance.SetAddress, Name: "hospital-3", Address: "[2001:DB8::ffff:1.2.3.4]:07400"},
 		governance.Change{Kind: governance.SetSettings, Settings: map[string]string{
 			"grace_period": "0.1234567890123m1µs", "min_survivor_fraction": "3e-1", "retained_rounds": "2",
 		}},
