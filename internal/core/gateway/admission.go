@@ -60,6 +60,8 @@ func (gateway *Gateway) findRefusal(submission *Submission, isRepeated bool) *pr
 		return gateway.refuseAsBlocked()
 	case !gateway.slots.hasSlotFor(submission.hospital), gateway.slots.isExcluded(submission):
 		return gateway.refuseAsExhausted()
+	case gateway.submissions.hasTooManyHungWorkstations(submission.home):
+		return refuseAsHung()
 	case isRemote && submission.state == submissionQueued:
 		return gateway.findRemoteUploadRefusal(submission.home)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/relay"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
@@ -78,6 +79,7 @@ type Timer interface {
 // Peers is what the validators state in their heartbeats. A *peers.Table implements it.
 type Peers interface {
 	IsReachable(validator identity.PublicKey) bool
+	GetStatus(validator identity.PublicKey) peers.Status
 	IsHeardByQuorum(committee *identity.Committee) bool
 	GetReceiveRate(validator identity.PublicKey) host.Rate
 	GetQuorumReceiveRate(committee *identity.Committee) host.Rate

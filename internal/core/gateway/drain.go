@@ -171,6 +171,11 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 		return lastSealTime // Another batch would only queue, and later updates would need a third.
 	case waiting.readyCount >= rule.maxSize, (wasReady || waiting.isRebuilding) && rule.freeSlotCount > 1:
 		return time.Time{}
+	case isAnyIncomplete && sealer.isRemote(hospital) && rule.freeSlotCount > 1 && !rule.isDispersing:
+		// If this gateway fails, its workstations repeat all uploads that are not credited. The slots bound that time
+		// (journal/bug-second-failure-in-remote-uploads.md).
+		slotTime := lastSealTime.Sub(waiting.oldestReadyAt) / time.Duration(rule.freeSlotCount)
+		return getEarlier(lastSealTime, waiting.oldestReadyAt.Add(max(minSealInterval, rule.batchTime, slotTime)))
 	case isAnyIncomplete, rule.isDispersing && !wasReady:
 		return lastSealTime // An event ends each wait sooner.
 	case !mayRepeat || waiting.isRebuilding:

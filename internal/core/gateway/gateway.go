@@ -48,7 +48,8 @@ func New(config Config) *Gateway {
 	submissions := &submissionList{
 		environment: shared, byWorkstation: map[uint32][]*Submission{}, failureCounts: map[uint32]int{},
 		hasLateUpload: map[uint32]bool{}, restartDeadlines: map[uint32]time.Time{},
-		histories: map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
+		remoteHospitals: map[identity.HospitalIndex]*remoteHospital{},
+		histories:       map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
 	bundles := &bundleList{environment: shared, remote: newRemoteFailures(), reservations: newReservationState()}
 	slots := &slotCounter{
@@ -135,6 +136,7 @@ func (gateway *Gateway) Update() {
 	gateway.storage.releaseUnusedStorage()
 	gateway.startQueuedUploads()
 	gateway.submissions.updateIdleTimes()
+	gateway.submissions.dropHungHospitals()
 	gateway.sendReservation()
 	gateway.sealer.sealReadySubmissions()
 }

@@ -14,6 +14,11 @@ import (
 // The longest case is a lost link, which the gateway reports to them after up to 7.5 s.
 const minSilenceTimeout = 2 * peers.ContactTimeout
 
+// A workstation that does not know of its validator's failure needs these times to reach another gateway. In check-in
+// it first waits for the silent one. Before an upload its early probes have shown the failure, and a standby is asked
+// after 1 s (journal/bug-last-second-request-beside-a-failed-validator.md).
+const checkInFailoverTime, minFailoverTime = 5 * time.Second, 1500 * time.Millisecond
+
 // gatewayState is all that decides whether a due phase waits for one gateway.
 type gatewayState struct {
 	// hasMissingWorkstation is about the gateway's own hospital. mayServeRemote is set for a validator while the
@@ -25,6 +30,8 @@ type gatewayState struct {
 	mayHaveLostRequests bool
 	// restartTimeout is for how long after the deadline its workstations may need it to return or to be replaced.
 	restartTimeout time.Duration
+	// failoverTime is for how long after the deadline they may need to reach another, however early it has failed.
+	failoverTime time.Duration
 	// silence is the time since its last heartbeat in service, and waited that since the deadline. Neither includes
 	// the pauses of this validator.
 	silence, waited       time.Duration
@@ -43,7 +50,8 @@ func isAwaited(gateway gatewayState) bool {
 		return true
 	case gateway.isDrained:
 		return false
-	case gateway.silence < gateway.silenceTimeout:
+	case gateway.silence < gateway.silenceTimeout,
+		gateway.hasMissingWorkstation && gateway.waited < gateway.failoverTime:
 		return true
 	}
 	// A workstation notices the failure only with its request, which may be just before the deadline. Its gateway may
@@ -88,6 +96,7 @@ func (timer *Timer) updateHolds(own peers.Status) {
 			hasWaitingWorkstations: isCheckIn && status.HasWaitingWorkstations && isConnected,
 			mayHaveLostRequests:    servedAt.After(servedSince),
 			restartTimeout:         restartTimeout,
+			failoverTime:           timer.getFailoverTime(gateway),
 			silence:                silence,
 			waited:                 timer.getUsedGrace(now),
 			silenceTimeout:         silenceTimeout,
@@ -96,6 +105,22 @@ func (timer *Timer) updateHolds(own peers.Status) {
 			timer.holds = append(timer.holds, gateway.GetHospital())
 		}
 	}
+}
+
+// getFailoverTime returns 0 for a standby, which its workstations ask second, and if they have no other gateway.
+func (timer *Timer) getFailoverTime(gateway identity.GatewayIndex) time.Duration {
+	index := gateway.GetHospital()
+	hospital := &timer.state.Membership.Hospitals[index]
+	switch {
+	case timer.state.GetGatewayKey(gateway) != hospital.Key:
+		return 0
+	case timer.hasGatewayInService(hospital):
+	case !timer.state.Committee.HasValidator(index):
+		return 0
+	case timer.phase == protocol.PhaseCheckIn:
+		return timer.peers.ScaleTimeout(checkInFailoverTime)
+	}
+	return timer.peers.ScaleTimeout(minFailoverTime)
 }
 
 func (timer *Timer) hasGatewayInService(hospital *membership.Hospital) bool {

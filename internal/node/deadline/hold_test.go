@@ -129,13 +129,13 @@ func TestUploadThatBeganBeforeTheDeadlineMayEndAfterIt(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 }
 
-func TestGatewayThatHasLongBeenSilentHoldsNoPhase(t *testing.T) {
+func TestGatewayThatHasLongBeenSilentHoldsTheUploadsOnlyForAFailover(t *testing.T) {
 	cluster := startSubmitPhase(t, func(settings *membership.Settings) {
 		settings.SubmitTimeout = membership.Duration(21 * time.Second)
 	})
 	cluster.Validators[faultyIndex].Stop()
 	cluster.Upload(cluster.Workstations[:2*faultyIndex]...)
-	requireHold(t, cluster, protocol.StepUploadHold, 0)
+	requireHold(t, cluster, protocol.StepUploadHold, 1500*time.Millisecond, faultyIndex)
 }
 
 // The overloaded validator executes the end of round 1 and the opening of round 2 long after the check-in deadline.

@@ -15,6 +15,7 @@ func TestIsAwaited(t *testing.T) {
 		busy
 		waiting
 		served
+		primary
 	)
 	for name, test := range map[string]struct {
 		flags           int
@@ -43,14 +44,22 @@ func TestIsAwaited(t *testing.T) {
 		"failed 15 s before, 5 s later": {missing | served, 20 * second, 5 * second, false},
 		"failed 5 s before":             {missing | served, 14 * second, 9 * second, true},
 		"failed 5 s before, 10 s later": {missing | served, 15 * second, timeout, false},
+		"failed long before":            {missing | primary, time.Hour, 5*second - 1, true},
+		"failed long before, 5 s later": {missing | primary, time.Hour, 5 * second, false},
+		"failed long before, all came":  {remote | primary, time.Hour, 0, false},
 		"failed 5 s after":              {missing | served, 9 * second, 14 * second, true},
 	} {
+		var failoverTime time.Duration
+		if test.flags&primary != 0 {
+			failoverTime = 5 * second
+		}
 		actual := isAwaited(gatewayState{
 			hasMissingWorkstation: test.flags&missing != 0, mayServeRemote: test.flags&remote != 0,
 			isSuspended: test.flags&suspended != 0, isDrained: test.flags&drained != 0,
 			isBusy:                 test.flags&busy != 0,
 			hasWaitingWorkstations: test.flags&waiting != 0, mayHaveLostRequests: test.flags&served != 0,
 			silence: test.silence, waited: test.waited, silenceTimeout: timeout, restartTimeout: timeout, bound: bound,
+			failoverTime: failoverTime,
 		})
 		if actual != test.expected {
 			t.Errorf("%s: isAwaited is %t, expected %t", name, actual, test.expected)

@@ -16,6 +16,14 @@ var lateRequestBugs = []bug{{
 	original: "servedAt.After(servedSince)", replacement: "!isCheckIn && servedAt.After(servedSince)",
 	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
 }, {
+	name: "no phase waits for a failover from an early failure", file: "node/deadline/drain.go",
+	original: "timer.getFailoverTime(gateway),", replacement: "0 * timer.getFailoverTime(gateway),",
+	detectors: []string{"testing/simulation.TestRequestJustBeforeTheDeadlineIsCreditedLongAfterItsGatewayHasFailed"},
+}, {
+	name: "remote uploads are sealed only at their end", file: "core/gateway/drain.go",
+	original: "isAnyIncomplete && sealer.isRemote(hospital)", replacement: "false && sealer.isRemote(hospital)",
+	detectors: []string{"testing/simulation.TestRemoteUploadsAreCreditedAfterFailuresBeyondTheFirstBound"},
+}, {
 	name: "the last batch waits for a trickling upload", file: "core/gateway/drain.go",
 	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
 	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},

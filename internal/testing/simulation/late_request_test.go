@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,20 +67,34 @@ func TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline(t *testing.T) {
 	sweepGatewayFailures(t, protocol.PhaseCheckIn, listSeconds(-13, 1, 2), leads)
 }
 
+// The validator has been silent for longer than its restart could take.
+func TestRequestJustBeforeTheDeadlineIsCreditedLongAfterItsGatewayHasFailed(t *testing.T) {
+	t.Parallel()
+	leads := []time.Duration{2 * time.Second, 300 * time.Millisecond, 10 * time.Millisecond}
+	for _, phase := range []protocol.Phase{protocol.PhaseCheckIn, protocol.PhaseSubmit} {
+		t.Run(phase.String(), func(t *testing.T) { sweepGatewayFailures(t, phase, listSeconds(-35, -17, 6), leads) })
+	}
+}
+
+func newRemoteUploadSchedule(validatorCount, workstationCount int) *simulation.Schedule {
+	schedule := simulation.NewSchedule(1, validatorCount)
+	schedule.UsesClientTimeouts = true
+	schedule.ParameterCount, schedule.BodyScale = 100_000, bodyScale
+	schedule.Settings.CheckInTimeout = membership.Duration(lateRequestTimeout)
+	schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
+	schedule.Hospitals[0] = simulation.Hospital{
+		WorkstationCount: workstationCount, UploadLeads: []time.Duration{time.Second},
+		ApprovedMbitPerSecond: 1, LinkBytesPerSecond: bodyScale * 125_000,
+	}
+	return schedule
+}
+
 // checkSecondFailure lets a hospital without a gateway send uploads that need 85 s on its link. The validator that
 // takes them has a fault of kind at delay after the deadline.
 func checkSecondFailure(t *testing.T, kind simulation.FaultKind, delay time.Duration) error {
 	const validatorCount, workstationCount = 7, 24
 	for second := 1; second < validatorCount; second++ {
-		schedule := simulation.NewSchedule(1, validatorCount)
-		schedule.UsesClientTimeouts = true
-		schedule.ParameterCount, schedule.BodyScale = 100_000, bodyScale
-		schedule.Settings.CheckInTimeout = membership.Duration(lateRequestTimeout)
-		schedule.Settings.SubmitTimeout = membership.Duration(lateRequestTimeout)
-		schedule.Hospitals[0] = simulation.Hospital{
-			WorkstationCount: workstationCount, UploadLeads: []time.Duration{time.Second},
-			ApprovedMbitPerSecond: 1, LinkBytesPerSecond: bodyScale * 125_000,
-		}
+		schedule := newRemoteUploadSchedule(validatorCount, workstationCount)
 		fault := simulation.Fault{
 			Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{0},
 			Duration: 3 * time.Minute,
@@ -106,6 +121,33 @@ func TestRemoteUploadsAreRepeatedAfterALateSecondFailure(t *testing.T) {
 	t.Parallel()
 	if err := checkSecondFailure(t, simulation.FaultCrash, 70*time.Second); err != nil {
 		t.Error(err)
+	}
+}
+
+// The uploads need 85 s, and the first bound is about 2 minutes. Each minute, the validator that takes them fails.
+func TestRemoteUploadsAreCreditedAfterFailuresBeyondTheFirstBound(t *testing.T) {
+	t.Parallel()
+	const validatorCount, workstationCount = 13, 24
+	schedule := newRemoteUploadSchedule(validatorCount, workstationCount)
+	for index := 1; index < validatorCount; index++ {
+		schedule.Hospitals[index].LinkBytesPerSecond = bodyScale * 125_000_000 // Only such links count their bytes.
+	}
+	fault := simulation.Fault{
+		Kind: simulation.FaultCrash, Round: 1, Phase: protocol.PhaseSubmit, Targets: []int{0},
+		Duration: 10 * time.Minute,
+	}
+	schedule.Faults = []simulation.Fault{fault}
+	result := runSchedule(t, schedule)
+	for _, delay := range listSeconds(60, 180, 60) {
+		// Of the validators that still run, the one that has taken the uploads has received most.
+		for _, earlier := range schedule.Faults {
+			result.DownlinkBytes[earlier.Targets[0]] = -1
+		}
+		fault.Targets = []int{slices.Index(result.DownlinkBytes, slices.Max(result.DownlinkBytes))}
+		fault.Delay = lateRequestTimeout + delay
+		schedule.Faults = append(schedule.Faults, fault)
+		result = runSchedule(t, schedule)
+		requireCount(t, result, "receipts", workstationCount+validatorCount-1)
 	}
 }
 
