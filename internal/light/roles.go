@@ -86,9 +86,10 @@ func (roles *roles) update() {
 func (roles *roles) openGateway() {
 	light := roles.light
 	view := roles.view
-	bounds := view.GetDrainBounds().WithSplitCount(view.Roster.GetSplitCount())
-	bound := bounds.GetUploadBound(&view.Membership.Hospitals[view.Hospital])
-	roles.timer = &timer{host: light.Host, peers: light.peers, context: view.Context, phase: view.Phase, bound: bound}
+	roles.timer = &timer{
+		host: light.Host, peers: light.peers, context: view.Context, phase: view.Phase,
+		view: view, bounds: view.GetDrainBounds().WithSplitCount(view.Roster.GetSplitCount()),
+	}
 	if !light.hasOpenedGateway {
 		roles.timer.resumption.RecordRestart(light.Host.Now())
 	}

@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/core"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
+	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 )
@@ -16,7 +17,8 @@ type timer struct {
 	peers   *peers.Table
 	context *round.Context
 	phase   protocol.Phase
-	bound   time.Duration
+	view    *round.HospitalView
+	bounds  membership.DrainBounds
 	// start and deadline are zero until f+1 validators have stated a deadline.
 	start, deadline  time.Time
 	updatedAt, dueAt time.Time
@@ -97,7 +99,13 @@ func (timer *timer) GetWindow() (start, deadline time.Time) {
 func (timer *timer) GetDueTime() time.Time { return timer.dueAt }
 
 // GetBound implements gateway.Timer.
-func (timer *timer) GetBound() time.Duration { return timer.bound }
+func (timer *timer) GetBound() time.Duration {
+	view := timer.view
+	if timer.dueAt.IsZero() {
+		return timer.bounds.GetUploadBound(&view.Membership.Hospitals[view.Hospital])
+	}
+	return timer.bounds.ObserveDueBound(view.Membership.Hospitals, view.Hospital, view.CountMissing(view.Hospital))
+}
 
 // AwaitsRepeatedUploads implements gateway.Timer.
 func (timer *timer) AwaitsRepeatedUploads() bool {

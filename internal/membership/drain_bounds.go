@@ -18,10 +18,12 @@ const (
 	// maxFaultyWorkstationCount is the number of faulty workstations whose drafts the bound of the uploads covers.
 	maxFaultyWorkstationCount = 16
 	// LargeHospitalSize is the number of workstations from which a gateway queues the uploads of its hospital. The
-	// bound has time for the further updates.
+	// bound of a larger one has time for that many updates before its first credit after the deadline.
 	LargeHospitalSize = 64
-	// localMbitPerSecond is the rate that the bound assumes without an approved one: half of Gigabit Ethernet.
-	localMbitPerSecond = 500
+	// localMbitPerSecond is the rate that the bound assumes without an approved one: that of Fast Ethernet.
+	localMbitPerSecond = 100
+	// Each credit after the deadline adds the time of updatesPerCredit updates, so that few batches reach the limit.
+	updatesPerCredit = 2
 )
 
 // DrainBounds computes for how long after a deadline the validators wait for a hospital's gateways (docs/protocol.md,
@@ -33,6 +35,8 @@ type DrainBounds struct {
 	// receiveTime is the time in which the slowest validator receives a shard from each hospital.
 	receiveTime time.Duration
 	splitCount  int
+	// dueMissingCounts holds the first argument missingCount of ObserveDueBound for each hospital.
+	dueMissingCounts map[identity.HospitalIndex]int
 }
 
 // NewDrainBounds returns the bounds of a round whose updates have updateLength elements.
@@ -104,19 +108,46 @@ func (bounds DrainBounds) GetLocalUploadTime(hospital *Hospital, uploadCount int
 	return localNetwork.computeLinkTime(uploadCount, bounds.updateBytes)
 }
 
-// getQueueTime returns N, the part of GetUploadBound that is for the local network. With an approved rate, it covers
-// all workstations.
-func (bounds DrainBounds) getQueueTime(hospital *Hospital) time.Duration {
-	if hospital.LocalMbitPerSecond != 0 {
-		return bounds.GetLocalUploadTime(hospital, hospital.Quota)
-	}
-	return bounds.GetLocalUploadTime(hospital, max(0, hospital.Quota-LargeHospitalSize))
+// HasExtensibleBound reports whether the hospital's credits after the upload deadline extend its bound.
+func (hospital *Hospital) HasExtensibleBound() bool {
+	return hospital.LocalMbitPerSecond == 0 && hospital.Quota > LargeHospitalSize
 }
 
-// GetUploadBound returns H(h), the bound of hospital after the upload deadline. The standby's repetition is split too.
+// getQueueTime returns N, the part of the bound that is for the local network. With an approved rate, it covers all
+// workstations. Otherwise the hospital must show progress (journal/bug-slow-local-network-costs-credit.md).
+func (bounds DrainBounds) getQueueTime(hospital *Hospital, lateCreditCount int) time.Duration {
+	switch {
+	case hospital.HasExtensibleBound():
+		return bounds.GetLocalUploadTime(hospital,
+			min(hospital.Quota, LargeHospitalSize+updatesPerCredit*lateCreditCount))
+	case hospital.LocalMbitPerSecond != 0:
+		return bounds.GetLocalUploadTime(hospital, hospital.Quota)
+	}
+	return 0
+}
+
+// GetUploadBound returns H(h), the bound of hospital at the upload deadline.
 func (bounds DrainBounds) GetUploadBound(hospital *Hospital) time.Duration {
+	return bounds.GetExtendedUploadBound(hospital, 0)
+}
+
+// GetExtendedUploadBound returns H(h) once lateCreditCount workstations of hospital have been credited after the
+// deadline. The standby's repetition is split too.
+func (bounds DrainBounds) GetExtendedUploadBound(hospital *Hospital, lateCreditCount int) time.Duration {
 	return bounds.gracePeriod + bounds.GetDeliveryTime(hospital) + bounds.GetRedraftTime(hospital) +
-		2*bounds.GetSplitTime(hospital) + bounds.getQueueTime(hospital)
+		2*bounds.GetSplitTime(hospital) + bounds.getQueueTime(hospital, lateCreditCount)
+}
+
+// ObserveDueBound returns H(h) of the hospital with index, of which missingCount workstations are missing now. The
+// caller must call it from the upload deadline on, and not before.
+func (bounds *DrainBounds) ObserveDueBound(
+	hospitals []Hospital, index identity.HospitalIndex, missingCount int,
+) time.Duration {
+	if bounds.dueMissingCounts == nil {
+		bounds.dueMissingCounts = map[identity.HospitalIndex]int{}
+	}
+	bounds.dueMissingCounts[index] = max(bounds.dueMissingCounts[index], missingCount)
+	return bounds.GetExtendedUploadBound(&hospitals[index], bounds.dueMissingCounts[index]-missingCount)
 }
 
 // GetRemoteUploadTime returns the time in which the link of hospital carries uploadCount updates, or its approved local
@@ -142,7 +173,8 @@ func ComputeLongestHold(hospitals []Hospital, settings *Settings, updateLength i
 	bounds := NewDrainBounds(hospitals, settings, updateLength).WithSplitCount(settings.GetMaxSplitCount())
 	for index := range hospitals {
 		hospital := &hospitals[index]
-		holdTime = max(holdTime, bounds.GetCheckInBound(hospital, hospital.Quota)+bounds.GetUploadBound(hospital))
+		holdTime = max(holdTime,
+			bounds.GetCheckInBound(hospital, hospital.Quota)+bounds.GetExtendedUploadBound(hospital, hospital.Quota))
 	}
 	return holdTime
 }

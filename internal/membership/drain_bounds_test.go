@@ -12,9 +12,12 @@ func TestBoundOfALargeHospitalIncludesItsLocalNetwork(t *testing.T) {
 	hospitals := slices.Repeat([]membership.Hospital{{Quota: 400, LinkMbitPerSecond: 1000}}, 60)
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	settings.MaskLayerCount = 1
-	actual := membership.NewDrainBounds(hospitals, &settings, 5e6).GetUploadBound(&hospitals[0]).Round(time.Second)
-	if actual != 138*time.Second {
-		t.Errorf("the bound of the uploads is %v, expected 2m18s", actual)
+	bounds := membership.NewDrainBounds(hospitals, &settings, 5e6)
+	for lateCreditCount, expected := range map[int]float64{0: 133, 1: 136, 168: 730, 399: 730} {
+		actual := bounds.GetExtendedUploadBound(&hospitals[0], lateCreditCount).Round(time.Second)
+		if actual.Seconds() != expected {
+			t.Errorf("the bound after %d credits is %v, expected %g s", lateCreditCount, actual, expected)
+		}
 	}
 }
 
@@ -26,7 +29,7 @@ func TestApprovedLocalRateChangesOnlyTheBoundOfItsHospital(t *testing.T) {
 	hospitals[3].Quota = 9
 	settings := membership.GetDefaultSettings(membership.PrivacyExact)
 	bounds := membership.NewDrainBounds(hospitals, &settings, 5e6)
-	for index, expected := range []float64{138, 730, 26, 99} {
+	for index, expected := range []float64{133, 730, 26, 99} {
 		if actual := bounds.GetUploadBound(&hospitals[index]).Round(time.Second); actual.Seconds() != expected {
 			t.Errorf("the bound of hospital %d is %v, expected %g s", index, actual, expected)
 		}

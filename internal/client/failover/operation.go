@@ -44,7 +44,7 @@ func (request *Request) SetUploadTimes(opening *protocol.Opening, hospital strin
 	request.GracePeriod = time.Duration(settings.GracePeriod)
 	request.CheckInTimeout = time.Duration(settings.CheckInTimeout)
 	request.DeliveryTime = bounds.GetDeliveryTime(own)
-	request.MaxHoldTime = bounds.WithSplitCount(settings.GetMaxSplitCount()).GetUploadBound(own) +
+	request.MaxHoldTime = bounds.WithSplitCount(settings.GetMaxSplitCount()).GetExtendedUploadBound(own, own.Quota) +
 		settings.GetMaxOverloadPause()
 }
 

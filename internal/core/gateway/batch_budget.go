@@ -52,9 +52,9 @@ func (environment *environment) countRequiredBatches(hospital identity.HospitalI
 }
 
 // countReservedSlots returns how many slots of hospital besides the last one are kept for the deadline: those of split
-// batches, and a remote one for the suspects.
+// batches, those that extend the bound, and a remote one for the suspects.
 func (sealer *sealer) countReservedSlots(hospital identity.HospitalIndex) int {
-	reservedCount := sealer.countRequiredBatches(hospital) - 1
+	reservedCount := sealer.countRequiredBatches(hospital) - 1 + sealer.countExtensionBatches(hospital)
 	if sealer.isRemote(hospital) {
 		reservedCount++
 	}

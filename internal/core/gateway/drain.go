@@ -176,6 +176,8 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 		// (journal/bug-second-failure-in-remote-uploads.md).
 		slotTime := lastSealTime.Sub(waiting.oldestReadyAt) / time.Duration(rule.freeSlotCount)
 		return getEarlier(lastSealTime, waiting.oldestReadyAt.Add(max(minSealInterval, rule.batchTime, slotTime)))
+	case isAnyIncomplete && sealer.needsExtension(hospital):
+		return sealer.computeExtensionTime()
 	case isAnyIncomplete, rule.isDispersing && !wasReady:
 		return lastSealTime // An event ends each wait sooner.
 	case !mayRepeat || waiting.isRebuilding:

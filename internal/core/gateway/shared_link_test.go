@@ -13,7 +13,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 )
 
@@ -231,7 +230,7 @@ func (reader slowReader) Read(buffer []byte) (int, error) {
 }
 
 // uploadPastTheDeadline returns an error unless a punctual upload that ends lateTime after the deadline is credited.
-// At 500 Mbit/s, the hospital's updates beyond the first 64 need 12 s. Without those, the last batch is due after 11 s.
+// At 100 Mbit/s, 64 updates need 24 s. Without those, the last batch is due after 11 s.
 // A quorum first approves localMbitPerSecond, unless that is 0.
 func uploadPastTheDeadline(t *testing.T, lateTime time.Duration, localMbitPerSecond uint32) error {
 	const workstationCount, chunkCount = 224, 8
@@ -284,9 +283,9 @@ func TestLocalNetworkThatOutlastsTheBoundCostsNoCredit(t *testing.T) {
 }
 
 func TestSlowLocalNetworkWithoutAnApprovedRateCostsNoCredit(t *testing.T) {
-	knownissue.ExpectFailure(t, "a hospital that exceeds its bound cannot be told from a liar", func() error {
-		return uploadPastTheDeadline(t, 35*time.Second, 0)
-	})
+	if err := uploadPastTheDeadline(t, 35*time.Second, 0); err != nil {
+		t.Errorf("the upload is refused with %v, expected a credit", err)
+	}
 }
 
 // The last uploads have no queued colleague that would keep the phase open for their repetition.

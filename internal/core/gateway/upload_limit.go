@@ -13,6 +13,10 @@ const (
 	maxLargeWindowCount = 8
 	// uploadLimitGain is the limit over the number of uploads that the link has carried at the reference rate.
 	uploadLimitGain = 2
+	// The limit grows in steps of probeStepGain times the uploads beyond maxOwnUploadCount, within these bounds.
+	probeStepGain, minProbeStep, maxProbeStep = 3, 32, 100
+	// A total rate of minRateGrowth times the peak shows that the link had room for the further uploads.
+	minRateGrowth = 1.08
 	// An upload that is slowUploadDivisor times slower than the reference is limited by its own link.
 	slowUploadDivisor = 8
 	// rateSampleCount samples outlast a pause of the process or of the network.
@@ -27,6 +31,11 @@ const (
 	maxQueueTime = 10 * time.Millisecond
 	// maxTrickleBytesPerSecond is two of the largest packets.
 	maxTrickleBytesPerSecond = 128 << 10
+	// Without an approved rate, a link that carries less than minLinkBytesPerSecond counts as idle. The waiting uploads
+	// then start at the latest when the bound has time for overdueUploadCount.
+	minLinkBytesPerSecond, overdueUploadCount = 1 << 20, 16
+	// Uploads share a link if their mean rate has been below sharedRateFactor times the reference.
+	sharedRateFactor = 0.8
 )
 
 // uploadLimit keeps the uploads of a large own hospital from overflowing the queue of a link that they share, where
@@ -57,14 +66,32 @@ type uploadLimit struct {
 	bestUploadRate, bestTotalRate float64
 	// windowShareBytes is that of each running upload, and connections read it.
 	windowShareBytes atomic.Int64
-	// probeCount is the limit that the rates allow, or 0.
-	probeCount   int
-	wasCongested bool
+	// probeCount is the limit that the rates allow, or 0. It is at most stepLimit.
+	probeCount, stepLimit int
+	wasCongested          bool
 	// isPausing is set by a congestion of few uploads. The limit reaches more only on separate links, where stalls show
 	// an outage.
 	isPausing bool
 	// wasSaturated is set once maxOwnUploadCount uploads have run at once.
 	wasSaturated bool
+	// wasShared is set once further uploads have slowed the others.
+	wasShared bool
+	// The running uploads lack missingBytes. The link carries capacityBytes before their batch is due.
+	missingBytes, capacityBytes int64
+}
+
+// setTimeLimit follows update. remainingTime is the time in which the running uploads should end.
+func (limit *uploadLimit) setTimeLimit(remainingTime time.Duration) {
+	limit.capacityBytes = int64(slices.Max(limit.totalRates[:]) * remainingTime.Seconds())
+}
+
+// isOverCapacity reports whether a further upload would keep the running ones from ending in time.
+func (limit *uploadLimit) isOverCapacity() bool {
+	return limit.wasShared && !limit.isLinkIdle() && limit.missingBytes > limit.capacityBytes
+}
+
+func (limit *uploadLimit) isLinkIdle() bool {
+	return limit.sampleCount > 0 && slices.Max(limit.totalRates[:]) < minLinkBytesPerSecond
 }
 
 func (limit *uploadLimit) getMinCount() int {
@@ -76,7 +103,7 @@ func (limit *uploadLimit) getMinCount() int {
 
 func (limit *uploadLimit) hasRoom() bool {
 	return !limit.isEnabled || len(limit.workstations) < congestedUploadCount ||
-		limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount)
+		limit.activeCount-limit.slowCount < max(limit.getMinCount(), limit.probeCount) && !limit.isOverCapacity()
 }
 
 // needsSmallWindow reports whether the next upload gets a limited TCP window.
@@ -91,7 +118,8 @@ func (limit *uploadLimit) updatePause(upload *Upload, now time.Time) {
 	if body.isPaused.Load() {
 		upload.resetProgress(now)
 	}
-	body.isPaused.Store(limit.isPausing && !limit.hasRoom() && !body.isOverdue && !upload.isStalled(now))
+	isPausing := limit.isPausing || limit.isOverCapacity()
+	body.isPaused.Store(isPausing && !limit.hasRoom() && !body.isOverdue && !upload.isStalled(now))
 }
 
 // countUpload takes a running upload of workstation that has received sizeBytes in age, and nothing in idleTime.
@@ -152,6 +180,7 @@ func (limit *uploadLimit) update(now time.Time) {
 	limit.activeCount = 0
 	limit.stalledCount = 0
 	limit.slowCount = 0
+	limit.missingBytes = 0
 	limit.workstations = map[uint32]bool{}
 	averageRates := limit.averageRates
 	limit.averageRates = averageRates[:0]
@@ -189,14 +218,28 @@ func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
 		limit.peakRate = 0
 	}
 	limit.referenceRate = max(limit.referenceRate, uploadRate)
+	limit.wasShared = limit.wasShared || uploadRate < sharedRateFactor*limit.referenceRate
 	limit.bestUploadRate = max(limit.bestUploadRate, uploadRate)
 	limit.bestTotalRate = max(limit.bestTotalRate, totalRate)
+	hasGrown := limit.peakRate > 0 && totalRate > minRateGrowth*limit.peakRate
 	limit.peakRate = max(limit.peakRate, totalRate)
 	switch {
 	case limit.referenceRate == 0:
 		limit.probeCount = int(uploadLimitGain * meanCount)
 	case limit.sampleCount > 1:
 		// The first sample includes the start of the connections, so it underestimates the reference.
-		limit.probeCount = int(uploadLimitGain * totalRate / limit.referenceRate)
+		carriedCount := totalRate / limit.referenceRate
+		limit.stepLimit = max(limit.stepLimit, int(carriedCount+computeProbeStep(carriedCount)))
+		if hasGrown {
+			// The further uploads may have slower links than the first.
+			limit.stepLimit = max(limit.stepLimit, int(meanCount)+maxOwnUploadCount)
+		}
+		limit.probeCount = min(int(uploadLimitGain*carriedCount), limit.stepLimit)
 	}
+}
+
+// computeProbeStep returns by how much the limit exceeds carriedCount. The first step is small, because a full link
+// stays at it. The later ones are bounded, because the last exceeds the capacity of a shared link.
+func computeProbeStep(carriedCount float64) float64 {
+	return min(max(minProbeStep, probeStepGain*(carriedCount-maxOwnUploadCount)), maxProbeStep)
 }

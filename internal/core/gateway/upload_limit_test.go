@@ -104,11 +104,11 @@ func TestUploadLimitUsesSlowLinksAndSparesAFullOne(t *testing.T) {
 		maxActiveCount int
 		maxSlowdown    float64
 	}{
-		"full link":             {linkModel{useRates(125, 125), varyRate(125, 125)}, 128, 1.02},
+		"full link":             {linkModel{useRates(125, 125), varyRate(125, 125)}, 96, 1.02},
 		"full link with noise":  {linkModel{useRates(125, 125), varyRate(60, 125)}, 176, 1.02},
 		"full link with pauses": {linkModel{useRates(125, 125), pauseRegularly}, 128, 1.02},
 		"slow links":            {linkModel{useRates(1.25, 1.25), varyRate(1250, 1250)}, 400, 1.1},
-		"slow links fill it":    {linkModel{useRates(1.25, 1.25), varyRate(250, 250)}, 400, 1.35},
+		"slow links fill it":    {linkModel{useRates(1.25, 1.25), varyRate(250, 250)}, 304, 1.3},
 		"slow links exceed it":  {linkModel{useRates(1.25, 1.25), varyRate(125, 125)}, 200, 1.25},
 		"fast ones first":       {linkModel{useRates(125, 1.25), varyRate(1250, 1250)}, 400, 1.1},
 		"slower ones later":     {linkModel{useRates(2.5, 1.25), varyRate(1250, 1250)}, 400, 1.1},

@@ -73,6 +73,7 @@ func (gateway *Gateway) startQueuedUploads() {
 	own := &gateway.ownUploads
 	own.isEnabled = gateway.Progress.CountExpected(gateway.Hospital) >= membership.LargeHospitalSize
 	own.update(now)
+	own.setTimeLimit(gateway.computeExtensionTime().Sub(now))
 	overdueCount := gateway.countOverdueUploads(lastSealTime)
 	activeCounts := map[identity.HospitalIndex]int{}
 	for _, submission := range slices.Clone(gateway.submissions.admitted) {
@@ -97,6 +98,7 @@ func (gateway *Gateway) startQueuedUploads() {
 			if upload.body.isPaused.Load() {
 				continue
 			}
+			own.missingBytes += int64(upload.GetSizeBytes()) - upload.receivedBytes.Load()
 			own.countUpload(submission.workstation, upload.receivedBytes.Load()-upload.startBytes,
 				now.Sub(upload.startedAt), upload.getIdleTime(now))
 			if !upload.body.needsNewConnection.Load() && own.isBackingOff(upload, now, lastSealTime) {
@@ -121,11 +123,20 @@ func (submission *Submission) isWaitingForLimit() bool {
 func (gateway *Gateway) countOverdueUploads(lastSealTime time.Time) (overdueCount int) {
 	remainingTime := lastSealTime.Sub(gateway.Host.Now()) - gateway.getGracePeriod()
 	hospital := &gateway.Round.Membership.Hospitals[gateway.Hospital]
+	maxQueuedCount := hospital.Quota
+	if hospital.LocalMbitPerSecond == 0 {
+		// The network may be slow. Further uploads would then keep the running ones from ending, and from extending
+		// the bound.
+		if !gateway.ownUploads.isLinkIdle() {
+			return 0
+		}
+		maxQueuedCount = overdueUploadCount
+	}
 	queuedCount := 0
 	for _, submission := range gateway.submissions.admitted {
 		if submission.isWaitingForLimit() && !gateway.isRemote(submission.hospital) {
 			queuedCount++
-			if gateway.bounds.GetLocalUploadTime(hospital, queuedCount) > remainingTime {
+			if gateway.bounds.GetLocalUploadTime(hospital, min(queuedCount, maxQueuedCount)) > remainingTime {
 				overdueCount++
 			}
 		}

@@ -107,17 +107,21 @@ func (timer *Timer) updateHolds(own peers.Status) {
 	}
 }
 
-// getFailoverTime returns 0 for a standby, which its workstations ask second, and if they have no other gateway.
+// getFailoverTime returns gatewayState.failoverTime.
 func (timer *Timer) getFailoverTime(gateway identity.GatewayIndex) time.Duration {
-	index := gateway.GetHospital()
+	index, isCheckIn := gateway.GetHospital(), timer.phase == protocol.PhaseCheckIn
 	hospital := &timer.state.Membership.Hospitals[index]
+	hasOtherGateway := timer.hasGatewayInService(hospital)
 	switch {
 	case timer.state.GetGatewayKey(gateway) != hospital.Key:
-		return 0
-	case timer.hasGatewayInService(hospital):
-	case !timer.state.Committee.HasValidator(index):
-		return 0
-	case timer.phase == protocol.PhaseCheckIn:
+		return 0 // The workstations ask a standby second.
+	case isCheckIn && timer.peers.IsConnected(hospital.Key):
+		return 0 // The gateway announces its waiting workstations.
+	case hasOtherGateway && isCheckIn:
+		return timer.peers.ScaleTimeout(minFailoverTime)
+	case hasOtherGateway, !timer.state.Committee.HasValidator(index):
+		return 0 // After the early probes an upload goes directly to the standby, and a member has no third gateway.
+	case isCheckIn:
 		return timer.peers.ScaleTimeout(checkInFailoverTime)
 	}
 	return timer.peers.ScaleTimeout(minFailoverTime)
@@ -189,6 +193,9 @@ func (timer *Timer) computeInitialBound(gateway identity.GatewayIndex) time.Dura
 		return timer.bounds.GetCheckInBound(hospital, state.CountExpected(gateway.GetHospital()))
 	}
 	bound := timer.bounds.GetUploadBound(hospital)
+	if index := gateway.GetHospital(); timer.IsDue() {
+		bound = timer.bounds.ObserveDueBound(state.Membership.Hospitals, index, state.CountMissing(index))
+	}
 	if state.Committee.HasValidator(gateway.GetHospital()) {
 		// At most f hospitals spread over the other 2f+1 validators, so none takes more than the largest one has. A
 		// standby gets that time too, because its workstations cancel their remote uploads when it returns.

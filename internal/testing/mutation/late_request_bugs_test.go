@@ -24,6 +24,14 @@ var lateRequestBugs = []bug{{
 	original: "isAnyIncomplete && sealer.isRemote(hospital)", replacement: "false && sealer.isRemote(hospital)",
 	detectors: []string{"testing/simulation.TestRemoteUploadsAreCreditedAfterFailuresBeyondTheFirstBound"},
 }, {
+	name: "credits do not extend the bound", file: "membership/drain_bounds.go",
+	original: "updatesPerCredit*lateCreditCount", replacement: "0*lateCreditCount",
+	detectors: []string{"core/gateway.TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork"},
+}, {
+	name: "too many uploads run to extend the bound", file: "core/gateway/upload_limit.go",
+	original: "limit.missingBytes > limit.capacityBytes", replacement: "false",
+	detectors: []string{"core/gateway.TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork"},
+}, {
 	name: "the last batch waits for a trickling upload", file: "core/gateway/drain.go",
 	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
 	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"math/bits"
+	"time"
+
+	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+)
+
+// Without an approved local rate, the bound of a large hospital grows with its credits after the deadline. So the
+// gateway completes some uploads before each bound, and seals them (journal/bug-slow-local-network-costs-credit.md).
+
+// countExtensionBatches returns how many batches the missing workstations of hospital may need to extend the bound.
+// Each about doubles it.
+func (environment *environment) countExtensionBatches(hospital identity.HospitalIndex) int {
+	own := &environment.Round.Membership.Hospitals[environment.Hospital]
+	if environment.Phase != protocol.PhaseSubmit || environment.isRemote(hospital) || !own.HasExtensibleBound() {
+		return 0
+	}
+	missingCount := environment.countMissing(hospital)
+	if environment.bounds.GetLocalUploadTime(own, missingCount) <= environment.getGracePeriod() {
+		return 0
+	}
+	return bits.Len(uint(missingCount / membership.LargeHospitalSize))
+}
+
+// needsExtension reports whether the next batch of hospital should extend the bound, and leave a slot for the rest.
+func (sealer *sealer) needsExtension(hospital identity.HospitalIndex) bool {
+	return sealer.countExtensionBatches(hospital) > 0 && !sealer.bundles.hasBundleInProgress(hospital) &&
+		sealer.slots.countFreeSlots(hospital) > sealer.countRequiredBatches(hospital)
+}
+
+// computeExtensionTime returns when to seal the batch that extends the bound. Its countersignatures must cross the
+// full local network, so it gets a grace period more than the last batch.
+func (environment *environment) computeExtensionTime() time.Time {
+	return environment.computeLastSealTime().Add(-environment.getGracePeriod())
+}

@@ -1,0 +1,117 @@
+package gateway_test
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"tavora.example/fedledger/internal/core/session"
+	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/nodetest"
+)
+
+// localNetwork shares its rate equally among the uploads that are not paused, and loses no packet.
+type localNetwork struct {
+	cluster *nodetest.Cluster
+	flows   []*localFlow
+}
+
+// localFlow is the body of an upload. Each call of resume lets it read availableBytes.
+type localFlow struct {
+	body           io.Reader
+	upload         session.Upload
+	availableBytes int
+	yield          func(struct{}) bool
+	resume         func() (struct{}, bool)
+}
+
+func (flow *localFlow) Read(buffer []byte) (int, error) {
+	if flow.availableBytes == 0 && !flow.yield(struct{}{}) {
+		return 0, io.ErrClosedPipe
+	}
+	count, err := flow.body.Read(buffer[:min(len(buffer), flow.availableBytes)])
+	flow.availableBytes -= count
+	return count, err
+}
+
+func (network *localNetwork) startUpload(t *testing.T, own *nodetest.Workstation, gateway *nodetest.Validator) {
+	connection := nodetest.OpenSession(gateway.Core, own.Key.GetPublicKey())
+	own.Response = nil
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: own.GetRound()}
+	connection.HandleRequest(&request, func(reply *protocol.Response) {
+		if reply.Refusal != nil {
+			own.Response = reply
+			return
+		}
+		flow := &localFlow{body: bytes.NewReader(field.AsBytes(own.Update.GetVector())), upload: connection.GetUpload()}
+		var stop func()
+		flow.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
+			flow.yield = yield
+			if _, err := flow.upload.ReadFrom(flow); err == nil {
+				network.cluster.RunAfter(0, func() { own.FinishUpload(connection) })
+			}
+		})
+		t.Cleanup(stop)
+		network.flows = append(network.flows, flow)
+	})
+}
+
+func (network *localNetwork) sendBytes(sizeBytes int) {
+	running := slices.DeleteFunc(slices.Clone(network.flows), func(flow *localFlow) bool {
+		return flow.upload.IsPaused()
+	})
+	for _, flow := range running {
+		flow.availableBytes = sizeBytes / len(running)
+		if _, isReading := flow.resume(); !isReading {
+			network.flows = slices.DeleteFunc(network.flows, func(other *localFlow) bool { return other == flow })
+		}
+	}
+}
+
+// All uploads start 1 s before the deadline, and need 50 s at 100 Mbit/s. The bound is 32 s at first.
+func TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork(t *testing.T) {
+	const workstationCount, parameterCount, stepsPerSecond = 256, 550_000, 10
+	for name, test := range map[string]struct {
+		bytesPerSecond, minCreditCount int
+		usesStandby                    bool
+	}{
+		"100 Mbit/s":          {11_250_000, workstationCount, false},
+		"through the standby": {11_250_000, workstationCount, true},
+		// The link carries 157 updates until the last batch of the longest bound.
+		"50 Mbit/s": {5_625_000, 150, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, parameterCount,
+				func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })
+			all, gateway := cluster.Workstations, cluster.Validators[0]
+			if test.usesStandby {
+				gateway = gateway.AddStandby()
+			}
+			own := all[:workstationCount]
+			cluster.CheckIn(append(slices.Clone(all[:workstationCount+8]),
+				all[2*workstationCount], all[3*workstationCount])...)
+			cluster.Mask(own...)
+			runUntilBeforeDeadline(cluster, time.Second)
+			network := &localNetwork{cluster: cluster}
+			for _, workstation := range own {
+				network.startUpload(t, workstation, gateway)
+			}
+			for slices.ContainsFunc(own, func(waiting *nodetest.Workstation) bool { return waiting.Response == nil }) {
+				cluster.RunFor(time.Second / stepsPerSecond)
+				network.sendBytes(test.bytesPerSecond / stepsPerSecond)
+			}
+			credited := slices.DeleteFunc(slices.Clone(own), func(answered *nodetest.Workstation) bool {
+				return answered.Response.Refusal != nil
+			})
+			if len(credited) < test.minCreditCount {
+				t.Errorf("%d workstations are credited, expected at least %d", len(credited), test.minCreditCount)
+			}
+		})
+	}
+}
