@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/core/gateway"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -40,7 +41,29 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 	status.IsDue = roles.timer.IsDue()
 	status.Remaining = roles.timer.GetRemaining()
 	status.IsBusy = roles.gateway != nil && roles.gateway.IsBusy() || roles.timer.IsRecoveryAdvancing()
+	if status.Phase == protocol.PhaseSubmit {
+		status.SlowestSendBytesPerSecond = uint64(sender.findSlowestSendRate(status.IsBusy))
+	}
 	return status
+}
+
+// findSlowestSendRate returns the lowest approved rate of a hospital that has a credit or a busy gateway, or 0. The
+// default rate does not count, because the link may be much faster. isBusy describes the own gateway.
+func (sender *heartbeatSender) findSlowestSendRate(isBusy bool) (slowestRate int64) {
+	state := sender.state
+	for index := range identity.HospitalIndex(len(state.Membership.Hospitals)) {
+		hospital := &state.Membership.Hospitals[index]
+		rate := hospital.GetLinkBytesPerSecond()
+		if hospital.LinkMbitPerSecond == 0 || slowestRate != 0 && rate >= slowestRate {
+			continue
+		}
+		if state.CountMissing(index) < state.CountExpected(index) || isBusy && hospital.Key == sender.self ||
+			sender.peers.GetStatus(hospital.Key).IsBusyIn(state.Domain.Round, state.Phase) ||
+			sender.peers.GetStatus(hospital.Standby.Key).IsBusyIn(state.Domain.Round, state.Phase) {
+			slowestRate = rate
+		}
+	}
+	return slowestRate
 }
 
 func (sender *heartbeatSender) sendHeartbeat() {

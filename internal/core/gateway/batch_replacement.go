@@ -61,9 +61,17 @@ func (rule sealingRule) shouldReplace(waiting backlog, now, readyAt, endAt time.
 // isReplaceable excludes remote batches, since a faulty hospital could have the replacement rejected.
 func (batch *batch) isReplaceable() bool {
 	return !batch.sealer.isRemote(batch.hospital) && batch.isInTransit() && !batch.hasUnresponsiveMember &&
+		!batch.mayShowOwnFault() &&
 		!slices.ContainsFunc(batch.submissions, func(submission *Submission) bool {
 			return submission.state != submissionSealed
 		})
+}
+
+// mayShowOwnFault reports whether all shards that have left the hospital were lost or invalid. A replacement would
+// restart the copies after which the gateway sends its workstations to another one.
+func (batch *batch) mayShowOwnFault() bool {
+	return !batch.sealer.bundles.hasReachedPeer &&
+		slices.ContainsFunc(batch.delivery.recipients, func(target recipient) bool { return target.hasLostPart })
 }
 
 // isInTransit reports whether the batch is being delivered, and lacks the acknowledgements of a quorum.

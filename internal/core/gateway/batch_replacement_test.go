@@ -10,7 +10,6 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
-	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -48,7 +47,14 @@ func startUplink(cluster *nodetest.Cluster) *uplink {
 			link.roots = append(link.roots, root)
 		}
 		envelope.Message.RecordQueued()
-		link.queue = append(link.queue, &queuedShard{Envelope: *envelope})
+		index := len(link.queue)
+		if len(envelope.Message.Body) == 0 {
+			// The manifest of a draft follows the shard on its own connection, and waits for no other recipient's.
+			for index > 0 && link.queue[index-1].To != envelope.To {
+				index--
+			}
+		}
+		link.queue = slices.Insert(link.queue, index, &queuedShard{Envelope: *envelope})
 		envelope.IsDropped = true
 	}
 	var repeat func()
@@ -387,12 +393,26 @@ func TestReplacementDoesNotDelayTheFailoverFromInvalidShards(t *testing.T) {
 	t.Parallel()
 	alone := measureTimeUntilRefusal(t, listSeconds(0))
 	replaced := measureTimeUntilRefusal(t, listSeconds(0, 18))
-	knownissue.ExpectFailure(t, "a replacement restarts the copies that show a gateway's fault", func() error {
-		if replaced > alone+5*time.Second {
-			return fmt.Errorf("the refusal took %v with a further update, expected %v as without", replaced, alone)
-		}
-		return nil
-	})
+	if replaced > alone+5*time.Second {
+		t.Errorf("the refusal took %v with a further update, expected %v as without", replaced, alone)
+	}
+}
+
+// The slowest hospital has no credit yet, so only its heartbeats show that it sends.
+func TestIncompleteBatchWaitsForASlowHospitalWithAnUploadInProgress(t *testing.T) {
+	t.Parallel()
+	const workstationCount = 3
+	cluster := newClusterWithSlowLinks(t, workstationCount, []int{3}, usePhaseLength(time.Minute))
+	cluster.CheckIn(cluster.Workstations...)
+	cluster.Mask(cluster.Workstations[:2]...)
+	slow := cluster.Workstations[3*workstationCount]
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: slow.GetRound()}
+	slow.Home.Node.OpenSession(slow.Key.GetPublicKey()).HandleRequest(&request, func(*protocol.Response) {})
+	cluster.RunFor(2 * time.Second)
+	cluster.Validators[0].LinkRates.Send = uplinkBytesPerSecond * 30 / 12
+	if actual := runArrivals(cluster, listSeconds(0, 0)); actual.Truncate(time.Second) != 8*time.Second {
+		t.Errorf("the receipts took %v, expected 8s", actual)
+	}
 }
 
 // Hospital 3 checks in and sends nothing. Its batch would take 8 s longer than that of hospital 0.
@@ -407,10 +427,7 @@ func TestIncompleteBatchDoesNotWaitForASlowHospitalThatSendsNothing(t *testing.T
 	cluster.Mask(cluster.Workstations[:2]...)
 	cluster.Validators[0].LinkRates.Send = uplinkBytesPerSecond * 30 / 12
 	actual := runArrivals(cluster, listSeconds(0, 0))
-	knownissue.ExpectFailure(t, "a gateway cannot know that the slowest hospital will send nothing", func() error {
-		if actual > 4*time.Second {
-			return fmt.Errorf("the receipts took %v, expected a pause of 3s", actual)
-		}
-		return nil
-	})
+	if actual > 4*time.Second {
+		t.Errorf("the receipts took %v, expected a pause of 3s", actual)
+	}
 }

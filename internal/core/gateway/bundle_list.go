@@ -14,6 +14,8 @@ type bundleList struct {
 	live []*bundle
 	// hasWastedDraft is set once a batch is discarded between the start of its shards and that of its manifest.
 	hasWastedDraft bool
+	// hasReachedPeer is set once another hospital's validator has acknowledged a bundle.
+	hasReachedPeer bool
 	reservations   reservationState
 	remote         remoteFailures
 	normReports    normReports

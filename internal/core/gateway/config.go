@@ -83,6 +83,7 @@ type Peers interface {
 	IsHeardByQuorum(committee *identity.Committee) bool
 	GetReceiveRate(validator identity.PublicKey) host.Rate
 	GetQuorumReceiveRate(committee *identity.Committee) host.Rate
+	FindSlowestSendRate(committee *identity.Committee, round uint64) host.Rate
 	FindDueTime(committee *identity.Committee, round uint64, phase protocol.Phase) (dueAt time.Time, isFound bool)
 	IsWorkWidespread(committee *identity.Committee, round uint64, phase protocol.Phase) bool
 	CountUsedSlots(committee *identity.Committee, round uint64, phase protocol.Phase, isRemote bool) int

@@ -51,6 +51,8 @@ type recipient struct {
 	refusal string
 	// isRefusalTemporary is set if the validator may accept a later copy.
 	isRefusalTemporary bool
+	// hasLostPart is set if the validator lacked a valid part after a whole copy.
+	hasLostPart bool
 }
 
 func (outgoing *delivery) addRecipient(message wire.Message) {
@@ -156,8 +158,11 @@ func (gateway *Gateway) HandleReply(from identity.ValidatorIndex, reply *protoco
 		}
 		sealed.delivery.disperser.HandleAcknowledgement(int(from))
 		*sender = recipient{acknowledgement: reply.Acknowledgement}
+		gateway.bundles.hasReachedPeer = gateway.bundles.hasReachedPeer || int(from) != int(gateway.Hospital)
 		gateway.RequestUpdate(0)
 	case reply.IsMissing && reply.Refusal == "":
+		// A probe follows the part, so a liar cannot state this before it has received that.
+		sender.hasLostPart = sender.hasLostPart || sealed.delivery.disperser.IsProbed(int(from))
 		sealed.delivery.disperser.HandleMissing(int(from))
 	default:
 		sender.refusal = fmt.Sprintf("%.200s", reply.Refusal)

@@ -76,7 +76,6 @@ func New(config Config) *Gateway {
 	if config.Phase == protocol.PhaseSubmit {
 		sealer.newContent = newBatch
 		sealer.maxBundleSize = membership.MaxBatchSize
-		sealer.slowestSendTime = computeSlowestSendTime(config.Round, config.Roster)
 	}
 	gateway := &Gateway{
 		environment: shared, submissions: submissions, bundles: bundles, slots: slots, storage: storage,

@@ -23,8 +23,6 @@ type sealer struct {
 	// newContent and maxBundleSize depend on the phase.
 	newContent    func(*sealer, *bundle) content
 	maxBundleSize int
-	// slowestSendTime is the result of computeSlowestSendTime.
-	slowestSendTime time.Duration
 	// hintedCount is the number of check-ins that were delivered with hints.
 	hintedCount int
 }
@@ -174,9 +172,10 @@ func (sealer *sealer) getSealingRule(hospital identity.HospitalIndex) sealingRul
 	rule.lastSlotAt = getEarlier(deadline, graceEnd.Add(2*boundTime-rule.batchTime))
 	if !sealer.isRemote(hospital) {
 		rule.maxReplacementDelay = max(rule.interval, boundTime) + boundTime
-		bottleneckTime := max(sealer.slowestSendTime, rule.transitTime)
+		slowestSendTime := sealer.getSlowestSendTime()
+		bottleneckTime := max(slowestSendTime, rule.transitTime)
 		rule.maxPause = max(minSealInterval, bottleneckTime-computeSendTime(sealer.Round, effectiveRate))
-		rule.slackTime = min(max(0, sealer.slowestSendTime-rule.transitTime), sealer.bounds.GetReceiveTime())
+		rule.slackTime = min(max(0, slowestSendTime-rule.transitTime), sealer.bounds.GetReceiveTime())
 	}
 	last := sealer.bundles.findLastBatch(hospital)
 	rule.isDispersing = last != nil && last.state == bundleDelivering && len(last.delivery.payloads) == 0

@@ -61,8 +61,8 @@ type sealingRule struct {
 	lastStart   time.Time
 	// lastSlotAt is the deadline, or earlier if a batch would then outlast the bound.
 	lastSlotAt time.Time
-	// slackTime is how much longer than transitTime the round's slowest hospital needs for a batch. That hospital may
-	// send nothing, so it is at most the time that an early batch of each hospital would cost the slowest validator.
+	// slackTime is how much longer than transitTime the round's slowest sender needs for a batch. It is at most the
+	// time that an early batch of each hospital would cost the slowest validator.
 	slackTime time.Duration
 	// maxPause is how much faster the own uplink is than the round's bottleneck. It is 0 for remote hospitals.
 	maxPause time.Duration

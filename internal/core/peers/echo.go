@@ -72,6 +72,20 @@ func (table *Table) GetQuorumReceiveRate(committee *identity.Committee) host.Rat
 	return rates[len(rates)-committee.GetQuorum()]
 }
 
+// FindSlowestSendRate returns the lowest Status.SlowestSendBytesPerSecond that f+1 validators confirm for round.
+// Without one, the rate is unlimited.
+func (table *Table) FindSlowestSendRate(committee *identity.Committee, round uint64) host.Rate {
+	rates := slices.Repeat([]host.Rate{math.MaxInt64}, len(committee.Keys))
+	for index, key := range committee.Keys {
+		status := table.records[key].status
+		if rate := host.Rate(status.SlowestSendBytesPerSecond); status.Round == round && rate > 0 {
+			rates[index] = rate
+		}
+	}
+	slices.Sort(rates)
+	return rates[committee.GetThreshold()-1]
+}
+
 // CountUsedSlots returns the largest count of this gateway's used slots that f+1 validators state for phase of round.
 func (table *Table) CountUsedSlots(
 	committee *identity.Committee, round uint64, phase protocol.Phase, isRemote bool,

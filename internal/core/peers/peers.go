@@ -55,6 +55,8 @@ type Status struct {
 	RemoteDemand *RemoteDemand
 	// ReceiveBytesPerSecond is the rate of the sender's downlink.
 	ReceiveBytesPerSecond uint64
+	// SlowestSendBytesPerSecond is the lowest approved rate of a hospital that sends updates in Round, or 0.
+	SlowestSendBytesPerSecond uint64
 	// Remaining is the time until the sender's deadline for Phase, 0 if its timer is not running, and negative once
 	// that deadline has passed. If IsDue, it is the negative time for which the grace period has run, without pauses.
 	Remaining time.Duration
