@@ -82,6 +82,39 @@ func TestWaitForAGatewayThatKeepsTheUpdateEndsWithinTheNextCheckIn(t *testing.T)
 	requireProofAfterRoundEnd(t, driver, operation)
 }
 
+// Each validator takes a repeated upload while the phase is open, so f+1 refusals of that prove its end. The refusals
+// of the earlier requests do not.
+func TestWaitForAGatewayThatStaysDownEndsWithTheRefusalsOfARepeatedUpload(t *testing.T) {
+	const threshold, timeout = 2, time.Second
+	driver, operation, held := holdUpload()
+	held.Finish(startTime, VerdictFailed)
+	requestCount := 0
+	for now := startTime; now.Sub(startTime) < timeout; now = now.Add(latency) {
+		output := operation.Advance(now)
+		if output.Refusal != nil {
+			if requestCount != threshold {
+				t.Errorf("the upload ends after %d repetitions, expected %d", requestCount, threshold)
+			}
+			return
+		}
+		for _, gateway := range output.Probes {
+			verdict := VerdictSucceeded
+			if gateway == driver.order[0] {
+				verdict = VerdictFailed
+			}
+			driver.machine.FinishProbe(now, gateway, verdict)
+		}
+		for _, attempt := range output.Attempts {
+			requestCount++
+			if !attempt.IsRepeatedUpload() {
+				t.Errorf("IsRepeatedUpload of request %d is false, expected true", requestCount)
+			}
+			attempt.FinishWithRefusal(now, protocol.Refusal{Code: protocol.RefusalLate})
+		}
+	}
+	t.Errorf("the upload has not ended after %v and %d repetitions", timeout, requestCount)
+}
+
 // The first validator of the order is faulty and proves nothing. The others prove the end of the round once it is over.
 func requireProofAfterRoundEnd(t *testing.T, driver *scriptedDriver, operation *Operation) {
 	const roundLength = 35 * time.Second

@@ -158,11 +158,12 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 		// would exhaust its slots, so it uses half of the slack that computeLastSealTime leaves.
 		lastSealTime = waiting.oldestReadyAt.Add(sealer.getGracePeriod() / 4)
 	}
-	isAnyIncomplete := slices.ContainsFunc(sealer.submissions.admitted, func(submission *Submission) bool {
-		return submission.hospital == hospital &&
-			(submission.state == submissionQueued || submission.state == submissionUploading) &&
-			sealer.submissions.isLive(submission) && !sealer.submissions.hasSelectedSubmission(submission.workstation)
-	}) || !sealer.isRemote(hospital) && sealer.submissions.awaitsRestartedUpload()
+	incomplete := slices.DeleteFunc(slices.Clone(sealer.submissions.admitted), func(submission *Submission) bool {
+		return submission.hospital != hospital ||
+			submission.state != submissionQueued && submission.state != submissionUploading ||
+			!sealer.submissions.isLive(submission) || sealer.submissions.hasSelectedSubmission(submission.workstation)
+	})
+	awaitsRestart := !sealer.isRemote(hospital) && sealer.submissions.awaitsRestartedUpload()
 	wasReady := !waiting.oldestReadyAt.After(dueAt)
 	mayRepeat := waiting.missingCount > 0 &&
 		(waiting.lastRequestAt.After(dueAt) || sealer.Timer.AwaitsRepeatedUploads())
@@ -171,14 +172,9 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 		return lastSealTime // Another batch would only queue, and later updates would need a third.
 	case waiting.readyCount >= rule.maxSize, (wasReady || waiting.isRebuilding) && rule.freeSlotCount > 1:
 		return time.Time{}
-	case isAnyIncomplete && sealer.isRemote(hospital) && rule.freeSlotCount > 1 && !rule.isDispersing:
-		// If this gateway fails, its workstations repeat all uploads that are not credited. The slots bound that time
-		// (journal/bug-second-failure-in-remote-uploads.md).
-		slotTime := lastSealTime.Sub(waiting.oldestReadyAt) / time.Duration(rule.freeSlotCount)
-		return getEarlier(lastSealTime, waiting.oldestReadyAt.Add(max(minSealInterval, rule.batchTime, slotTime)))
-	case isAnyIncomplete && sealer.needsExtension(hospital):
-		return sealer.computeExtensionTime()
-	case isAnyIncomplete, rule.isDispersing && !wasReady:
+	case len(incomplete) > 0, awaitsRestart:
+		return getEarlier(lastSealTime, sealer.computePartialSealTime(hospital, rule, waiting, incomplete, lastSealTime))
+	case rule.isDispersing && !wasReady:
 		return lastSealTime // An event ends each wait sooner.
 	case !mayRepeat || waiting.isRebuilding:
 		return time.Time{}
@@ -187,4 +183,37 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 	// as the one before, so that the slots last.
 	collectionEnd := waiting.oldestReadyAt.Add(sealer.getGracePeriod() >> (rule.freeSlotCount - 1))
 	return getEarlier(lastSealTime, getLater(collectionEnd, waiting.lastRequestAt.Add(rule.minPause)))
+}
+
+// computePartialSealTime returns when to seal the ready updates of hospital without the uploads in incomplete.
+func (sealer *sealer) computePartialSealTime(
+	hospital identity.HospitalIndex, rule sealingRule, waiting backlog, incomplete []*Submission, lastSealTime time.Time,
+) time.Time {
+	sealTime := lastSealTime
+	if sealer.needsExtension(hospital) {
+		sealTime = sealer.computeExtensionTime()
+	}
+	if rule.freeSlotCount <= 1 || rule.isDispersing {
+		return sealTime
+	}
+	if sealer.isRemote(hospital) {
+		// If this gateway fails, its workstations repeat all uploads that are not credited. The slots bound that time
+		// (journal/bug-second-failure-in-remote-uploads.md).
+		slotTime := lastSealTime.Sub(waiting.oldestReadyAt) / time.Duration(rule.freeSlotCount)
+		sealTime = waiting.oldestReadyAt.Add(max(minSealInterval, rule.batchTime, slotTime))
+	}
+	if len(incomplete) == 0 || rule.batchTime > membership.MinBatchTime {
+		return sealTime
+	}
+	// A further batch costs little, so stalled uploads delay no receipt.
+	var stalledAt time.Time
+	now := sealer.Host.Now()
+	for _, submission := range incomplete {
+		upload := submission.upload
+		if submission.state == submissionQueued || upload.isWaitingForGateway() {
+			return sealTime
+		}
+		stalledAt = getLater(stalledAt, now.Add(upload.stallTimeout-upload.getIdleTime(now)))
+	}
+	return getEarlier(sealTime, stalledAt)
 }

@@ -115,16 +115,19 @@ func TestUploadRepeatedBeforeTheDeadlineIsCreditedBesideADropout(t *testing.T) {
 func TestWaitForRepeatedUploadsIsBounded(t *testing.T) {
 	const tolerance = 50 * time.Millisecond
 	for name, test := range map[string]struct {
-		workstationCount   int
-		isColleagueStalled bool
-		expectedDelay      time.Duration
+		workstationCount         int
+		isColleagueStalled       bool
+		batchTime, expectedDelay time.Duration
 	}{
-		"nobody is missing": {1, false, 0},
-		"dropout":           {2, false, 250 * time.Millisecond},
-		"stalled uploads":   {2, true, 10 * time.Second},
+		"nobody is missing": {1, false, time.Second, 0},
+		"dropout":           {2, false, time.Second, 250 * time.Millisecond},
+		"stalled uploads":   {2, true, time.Second, time.Second},
+		// The bound may have no time for a further batch, so the upload gets the grace period to continue.
+		"stalled uploads on a slow link": {2, true, 9 * time.Second, 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, own := crashGatewayAtOffset(t, test.workstationCount, 300*time.Millisecond)
+			own[0].Home.LinkRates.Send = computeRate(test.batchTime)
 			if test.isColleagueStalled {
 				for index := range 20 {
 					cluster.RunAfter(time.Duration(index)*200*time.Millisecond, func() { startStalledUpload(own[1]) })

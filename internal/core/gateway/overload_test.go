@@ -146,6 +146,7 @@ func TestOneSlowHospitalDoesNotExtendTheBoundOfABareQuorum(t *testing.T) {
 	startSlowUpload(cluster, cluster.Workstations[1], 6*time.Second)
 	// The slow colleague answers two drafts.
 	requireRoundEndsWithin(t, cluster, 2*6*time.Second+membership.MinBatchTime)
+	cluster.RequireSuccess(cluster.Workstations[1])
 }
 
 func TestWorkstationThatHangsEarlyDoesNotHoldTheGracePeriod(t *testing.T) {

@@ -21,7 +21,7 @@ var lateRequestBugs = []bug{{
 	detectors: []string{"testing/simulation.TestRequestJustBeforeTheDeadlineIsCreditedLongAfterItsGatewayHasFailed"},
 }, {
 	name: "remote uploads are sealed only at their end", file: "core/gateway/drain.go",
-	original: "isAnyIncomplete && sealer.isRemote(hospital)", replacement: "false && sealer.isRemote(hospital)",
+	original: "if sealer.isRemote(hospital) {", replacement: "if false {",
 	detectors: []string{"testing/simulation.TestRemoteUploadsAreCreditedAfterFailuresBeyondTheFirstBound"},
 }, {
 	name: "credits do not extend the bound", file: "membership/drain_bounds.go",

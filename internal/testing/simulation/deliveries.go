@@ -43,6 +43,9 @@ func (history *history) noteBatch(message wire.Message) (wire.Digest, *identity.
 	}
 	if commitment.HasParent() {
 		history.world.count("child batches")
+		if commitment.Hospital == commitment.Gateway.GetHospital() {
+			history.world.count("own child batches")
+		}
 	}
 	history.batchSums[subject] = sum
 	history.batchShards[subject] = dispersal.NewLayout(len(sum), len(committee.Keys)).Encode(sum)

@@ -177,6 +177,6 @@ func TestPhaseWaitsForAnOwnGatewayThatReturnsLateInRemoteUploads(t *testing.T) {
 		}
 		result := runSchedule(t, schedule)
 		requireCount(t, result, "receipts", workstationCount+validatorCount-1)
-		requireCount(t, result, "child batches", 0)
+		requireCount(t, result, "own child batches", 0)
 	}
 }
