@@ -43,3 +43,16 @@ The first version counted every gateway that was not drained. Restarts of idle v
 
 The simulator's check of the close bound first took the restart from the schedule's faults. That allowed it for members and idle gateways, and missed a liar that feigns a failure (members' seed 302).
 It now reads the failure from the heartbeats that honest validators receive.
+
+## Sealing at intervals
+
+A model's review listed the limit above as a weakened promise. With a failure each minute, 8 of the 24 uploads lost their credit, because each failure repeated all of them.
+
+The table's second option had bundled two things. Sealing at intervals needs no further time in the bound: it makes a failure cheap, so that the existing restart covers many.
+After the deadline, a gateway now seals its complete remote uploads once the oldest has waited for the remaining time divided by the free slots, and at least 5.25 s and one batch. The last slot stays for the end.
+All 24 are then credited (`simulation.TestRemoteUploadsAreCreditedAfterFailuresBeyondTheFirstBound`, and a mutation). No liar's hold changes, and a round without remote uploads past the deadline has no further batch.
+
+**Cost.** Up to 11 more batches for each gateway that takes such uploads, within its existing limit.
+
+**The unconditional promise is impossible at this hold.** Take one small update, and let gateways fail in turn while they hold it. Each failure takes a silence timeout of 3 s to detect, so 19 need 57 s.
+19 liars can send exactly those messages, and today they hold for at most 38 s. The condition is therefore now on the time that the failures take, and no longer on when they come.

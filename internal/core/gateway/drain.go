@@ -173,7 +173,8 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 	case waiting.readyCount >= rule.maxSize, (wasReady || waiting.isRebuilding) && rule.freeSlotCount > 1:
 		return time.Time{}
 	case len(incomplete) > 0, awaitsRestart:
-		return getEarlier(lastSealTime, sealer.computePartialSealTime(hospital, rule, waiting, incomplete, lastSealTime))
+		sealTime := sealer.computePartialSealTime(hospital, rule, waiting, incomplete, lastSealTime)
+		return getEarlier(lastSealTime, sealTime)
 	case rule.isDispersing && !wasReady:
 		return lastSealTime // An event ends each wait sooner.
 	case !mayRepeat || waiting.isRebuilding:
@@ -187,7 +188,8 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 
 // computePartialSealTime returns when to seal the ready updates of hospital without the uploads in incomplete.
 func (sealer *sealer) computePartialSealTime(
-	hospital identity.HospitalIndex, rule sealingRule, waiting backlog, incomplete []*Submission, lastSealTime time.Time,
+	hospital identity.HospitalIndex, rule sealingRule, waiting backlog, incomplete []*Submission,
+	lastSealTime time.Time,
 ) time.Time {
 	sealTime := lastSealTime
 	if sealer.needsExtension(hospital) {
