@@ -103,7 +103,11 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, hospitalCount, workstationCount int) *cluster {
-	ledger := ledgertest.New(hospitalCount, workstationCount, testParameterCount)
+	return newClusterOfSize(t, hospitalCount, workstationCount, testParameterCount)
+}
+
+func newClusterOfSize(t *testing.T, hospitalCount, workstationCount, parameterCount int) *cluster {
+	ledger := ledgertest.New(hospitalCount, workstationCount, parameterCount)
 	genesis := requireValue(ParseGenesis(requireValue(ledger.Genesis.Format())))
 	genesis.foundedUnixMillis = time.Now().UnixMilli()
 	return &cluster{

@@ -3,6 +3,7 @@ package workstation
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -46,4 +47,32 @@ func TestFalseReceivedBytesCostOnlyTheAttempt(t *testing.T) {
 			requireValue(update.Submit(t.Context()))
 		})
 	}
+}
+
+func TestUploadStaysAtAnOwnGatewayThatKeepsAStepOfEachConnection(t *testing.T) {
+	const failureCount = 3
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newClusterOfSize(t, 4, 1, failureCount*protocol.UploadStepBytes/4)
+		update := cluster.prepareUpdate()
+		own, lostCount := cluster.listOrder()[0], 0
+		cluster.setBehavior(func(
+			_ context.Context, request *protocol.Request, serve func() *protocol.Response,
+		) (*protocol.Response, error) {
+			if lostCount == failureCount {
+				return serve(), nil
+			}
+			if request.Operation == protocol.FinishUpload {
+				lostCount++
+				return nil, errors.New("connection reset")
+			}
+			response := serve()
+			response.ReceivedBytes = lostCount * protocol.UploadStepBytes
+			return response, nil
+		}, own)
+		requireValue(update.Submit(t.Context()))
+		actual := cluster.receivers[protocol.BeginUpload]
+		if expected := slices.Repeat([]string{own}, failureCount+1); !slices.Equal(actual, expected) {
+			t.Errorf("the uploads go to %v, expected %v", actual, expected)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -396,6 +397,19 @@ func TestReplacementDoesNotDelayTheFailoverFromInvalidShards(t *testing.T) {
 	if replaced > alone+5*time.Second {
 		t.Errorf("the refusal took %v with a further update, expected %v as without", replaced, alone)
 	}
+}
+
+// The further update comes 1 s before the first shard has arrived.
+func TestEarlyReplacementDoesNotDelayTheFailoverFromInvalidShards(t *testing.T) {
+	t.Parallel()
+	alone := measureTimeUntilRefusal(t, listSeconds(0))
+	replaced := measureTimeUntilRefusal(t, listSeconds(0, 14))
+	knownissue.ExpectFailure(t, "only a whole shard shows a gateway's fault", func() error {
+		if replaced > alone+5*time.Second {
+			return fmt.Errorf("the refusal took %v with a further update, expected %v as without", replaced, alone)
+		}
+		return nil
+	})
 }
 
 // The slowest hospital has no credit yet, so only its heartbeats show that it sends.

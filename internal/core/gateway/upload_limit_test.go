@@ -202,8 +202,56 @@ func TestWindowsOfACongestedLinkTogetherHoldItsQueueTime(t *testing.T) {
 				limit.countUpload(uint32(index), 0, 0, idleTime)
 			}
 		}
-		if actual := limit.windowShareBytes.Load(); actual != int64(step.expectedBytes) {
+		body := (&Upload{limit: &limit}).startBody(now)
+		if actual := body.GetWindowShareBytes(); actual != step.expectedBytes {
 			t.Errorf("%+v: each window has %d bytes", step, actual)
+		}
+	}
+}
+
+func TestPausedUploadCountsAsProgress(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		upload := &Upload{}
+		upload.startBody(time.Unix(1, 0)).isPaused.Store(isPaused)
+		if actual := upload.recordProgress(1); actual != isPaused {
+			t.Errorf("recordProgress is %t with isPaused=%t, expected the same", actual, isPaused)
+		}
+	}
+}
+
+// The limit reaches 400 only on separate links, where stalls show an outage.
+func TestStallsPauseNoUploadOnSeparateLinks(t *testing.T) {
+	for uploadCount, expected := range map[int]bool{96: true, 400: false} {
+		limit := uploadLimit{sampleInterval: time.Second, isEnabled: true}
+		now := time.Unix(1, 0)
+		for range 2 {
+			limit.update(now)
+			for index := range uploadCount {
+				limit.countUpload(uint32(index), 0, 0, 2*time.Second)
+			}
+		}
+		upload := &Upload{stallTimeout: time.Second}
+		body := upload.startBody(now)
+		limit.updatePause(upload, now)
+		if actual := body.IsPaused(); actual != expected {
+			t.Errorf("IsPaused is %t beside %d stalled uploads, expected %t", actual, uploadCount, expected)
+		}
+	}
+}
+
+func TestPauseDoesNotCountAsAStall(t *testing.T) {
+	limit := uploadLimit{sampleInterval: time.Second, isEnabled: true, wasCongested: true, isPausing: true}
+	now := time.Unix(1, 0)
+	limit.update(now)
+	for index := range congestedUploadCount {
+		limit.countUpload(uint32(index), 0, 0, 0)
+	}
+	upload := &Upload{stallTimeout: time.Second}
+	body := upload.startBody(now)
+	for _, elapsed := range []time.Duration{0, time.Minute} {
+		limit.updatePause(upload, now.Add(elapsed))
+		if idleTime := upload.getIdleTime(now.Add(elapsed)); !body.IsPaused() || idleTime != 0 {
+			t.Errorf("after %v, IsPaused is %t and idleTime=%v, expected true and 0", elapsed, body.IsPaused(), idleTime)
 		}
 	}
 }

@@ -44,13 +44,21 @@ type testSession struct {
 type testUpload struct {
 	bytes.Buffer
 	isBackingOff, isPaused atomic.Bool
+	// The fixture has no TCP socket, so it counts the queries for the size of the window.
+	windowLimitCount, windowShareCount atomic.Int32
 }
 
 func (upload *testUpload) IsPaused() bool { return upload.isPaused.Load() }
 
-func (*testUpload) GetWindowShareBytes() int { return 0 }
+func (upload *testUpload) GetWindowShareBytes() int {
+	upload.windowShareCount.Add(1)
+	return 0
+}
 
-func (*testUpload) NeedsSmallWindow() bool { return false }
+func (upload *testUpload) NeedsSmallWindow() bool {
+	upload.windowLimitCount.Add(1)
+	return false
+}
 
 func (upload *testUpload) NeedsNewConnection() bool { return upload.isBackingOff.Load() }
 
@@ -237,6 +245,27 @@ func TestPausedUploadIsNotReadAndOutlastsTheStallTimeout(t *testing.T) {
 			uploadSizeBytes, bytes.NewReader(make([]byte, uploadSizeBytes)))
 		if elapsed := time.Since(startedAt); err != nil || elapsed < pauseTime {
 			t.Errorf("the upload ends after %v with error %v, expected no error after %v", elapsed, err, pauseTime)
+		}
+	})
+}
+
+func TestWindowOfAnUploadIsSetAtItsStartAndAtEachHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heartbeatCount = 4
+		fixture := startFixture(t, nil)
+		upload := &fixture.upload
+		fixture.call(t, protocol.BeginUpload)
+		if limitCount, shareCount := upload.windowLimitCount.Load(), upload.windowShareCount.Load(); limitCount != 1 ||
+			shareCount != 1 {
+			t.Fatalf("the start has limitCount=%d and shareCount=%d, expected 1 of each", limitCount, shareCount)
+		}
+		upload.isPaused.Store(true)
+		time.AfterFunc(heartbeatCount*protocol.HeartbeatInterval, func() { upload.isPaused.Store(false) })
+		_, err := fixture.client.CallWithBody(t.Context(), &protocol.Request{Operation: protocol.FinishUpload},
+			uploadSizeBytes, bytes.NewReader(make([]byte, uploadSizeBytes)))
+		requireSuccess(t, err)
+		if shareCount := upload.windowShareCount.Load(); shareCount <= heartbeatCount {
+			t.Errorf("shareCount=%d after %d heartbeats, expected more", shareCount, heartbeatCount)
 		}
 	})
 }
