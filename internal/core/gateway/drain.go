@@ -183,6 +183,10 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 	// Workstations repeat their uploads within the grace period of each other. Each batch waits for them twice as long
 	// as the one before, so that the slots last.
 	collectionEnd := waiting.oldestReadyAt.Add(sealer.getGracePeriod() >> (rule.freeSlotCount - 1))
+	if sealer.Timer.AwaitsRepeatedUploads() && sealer.isLinkSlow() {
+		// The workstations notice the gateway's return within their longest backoff, which is shorter than a batch.
+		collectionEnd = getLater(collectionEnd, waiting.firstRequestAt.Add(arrivalTimeout+rule.minPause))
+	}
 	return getEarlier(lastSealTime, getLater(collectionEnd, waiting.lastRequestAt.Add(rule.minPause)))
 }
 
