@@ -251,7 +251,7 @@ func TestPauseDoesNotCountAsAStall(t *testing.T) {
 	for _, elapsed := range []time.Duration{0, time.Minute} {
 		limit.updatePause(upload, now.Add(elapsed))
 		if idleTime := upload.getIdleTime(now.Add(elapsed)); !body.IsPaused() || idleTime != 0 {
-			t.Errorf("after %v, IsPaused is %t and idleTime=%v, expected true and 0", elapsed, body.IsPaused(), idleTime)
+			t.Errorf("after %v, IsPaused=%t and idleTime=%v, expected true and 0", elapsed, body.IsPaused(), idleTime)
 		}
 	}
 }
