@@ -235,6 +235,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A gateway waited for a slow hospital that sent nothing](bug-wait-for-a-hospital-that-sends-nothing.md) | |
+| [An upload flood held the close at honest gateways](bug-upload-flood-holds-honest-gateways.md) | |
+| [A replacement delayed the failover from invalid shards](bug-replacement-delays-the-failover.md) | |
+| [A request in the last seconds was late beside a failed validator](bug-last-second-request-beside-a-failed-validator.md) | |
 | [An upgraded consortium kept a `submit_timeout` that exceeds its period](bug-upgrade-keeps-a-long-submit-timeout.md) | |
 | [A halt refused revocations](bug-halt-refuses-revocations.md) | |
 | [An evaluation served the model of a study that the hospital had left](bug-evaluation-serves-a-left-study.md) | |
