@@ -48,7 +48,7 @@ def simplify_array(array: pa.ChunkedArray) -> pa.ChunkedArray:
         values = [simplify_array(pa.chunked_array([chunk.dictionary])).take(chunk.indices) for chunk in array.chunks]
         value_type = simplify_array(pa.chunked_array([], array.type.value_type)).type
         return pa.chunked_array([chunk for part in values for chunk in part.chunks], value_type)
-    if pa.types.is_nested(array.type):
+    if pa.types.is_nested(array.type) or pa.types.is_duration(array.type):  # A cast would drop the unit.
         return pa.chunked_array([pa.repeat(pa.scalar(f"<{array.type}>".encode(), pa.large_binary()), len(array))])
     # Arrow does not validate the UTF-8 of a Parquet file, so texts stay bytes until Python decodes them.
     return array.cast(pa.large_binary()) if "string" in str(array.type) or "binary" in str(array.type) else array

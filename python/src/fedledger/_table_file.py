@@ -18,7 +18,12 @@ from fedledger._sums import DELIMITER_ATTRIBUTE, DataError, find_column, report_
 
 _CHUNK_CELL_COUNT = 1 << 16
 _SPREADSHEET_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
-_TOTAL_PATTERN = re.compile(r"\s*((grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?)\s*:?\s*", re.IGNORECASE)
+_TOTAL_PATTERN = re.compile(
+    r"\s*((grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?|mean|average|avg|median|mittelwert|durchschnitt"
+    r"|minimum|maximum|sd|std(\.? ?dev)?|stdev|standard deviation|variance|count|anzahl|(?P<first_name>min|max|n))"
+    r"\.?\s*:?\s*",
+    re.IGNORECASE,
+)
 _ID_NAME_PATTERN = re.compile(r"(?i:(^|[\W_])(id|mrn|nr)$|^(patient|subject|case|name)?$)|[a-z](ID|Id)$")
 # A name such as `id` often numbers a site or a visit.
 _PATIENT_ID_PATTERN = re.compile(r"\s*((patient(en)?|pat|u?subj(ect)?|participant|person)[\W_]?(id|nr)|mrn)\s*", re.I)
@@ -44,21 +49,22 @@ def read_table(
         raise DataError("the file is a spreadsheet or a ZIP archive, expected CSV or Parquet; save it as UTF-8 CSV")
     names = [*sources, id_column] if id_column else [*sources]
     if signature == b"PAR1":
-        frame = _read_parquet(path, names, id_column)
+        frame, is_first_column_unused = _read_parquet(path, names, id_column)
     else:
         reader = RowReader(_read_lines(path, encoding, has_noise), names, quoting, has_noise)
         positions = {find_column(reader.names, name) for name in names}
-        has_first_column = 0 in positions
+        is_first_column_unused = 0 not in positions
         if id_column is None:
             positions.update(_find_patient_ids(reader.names))
         frame = _create_frame(reader.read_rows(), reader.names, sorted(positions | {0}))
         lines = _create_frame(reader.joined_lines, reader.names, sorted(positions | {0}))
         _report_joined_rows(lines, find_valid_rows(lines), has_noise)
-        if not id_column and not has_first_column:
-            frame = _remove_totals(frame, 0, has_noise, has_ids=bool(_ID_NAME_PATTERN.search(frame.columns[0].strip())))
         frame.attrs[DELIMITER_ATTRIBUTE] = reader.delimiter
     if not id_column:
+        if is_first_column_unused:
+            frame = _remove_totals(frame, 0, has_noise, has_ids=bool(_ID_NAME_PATTERN.search(frame.columns[0].strip())))
         for position in _find_patient_ids(frame.columns) if id_column is None else ():
+            frame = _remove_totals(frame, position, has_noise, has_ids=True)
             frame = _remove_repeats(frame, position, has_noise, is_named_by_option=False)
         return frame
     id_position = find_column(frame.columns, id_column)
@@ -82,13 +88,17 @@ def _find_patient_ids(names: Iterable[str]) -> list[int]:
     return [position for position, name in enumerate(names) if _PATIENT_ID_PATTERN.fullmatch(name)][:1]
 
 
-def _read_parquet(path: Path, sources: Collection[str], id_column: str | None) -> pd.DataFrame:
+def _read_parquet(path: Path, sources: Collection[str], id_column: str | None) -> tuple[pd.DataFrame, bool]:
+    """Also return whether the frame begins with the file's first column, of which only the labels are needed."""
     try:
         with pyarrow.parquet.ParquetFile(path) as file:
             names = file.schema_arrow.names
             positions = {find_column(names, source) for source in sources}
             # simplify_array gives all cells of a nested column the same text.
             is_nested = [pa.types.is_nested(getattr(kind, "storage_type", kind)) for kind in file.schema_arrow.types]
+            has_labels = 0 not in positions and not is_nested[0] and names.count(names[0]) == 1
+            if has_labels:
+                positions.add(0)
             if id_column is None:
                 positions.update(position for position in _find_patient_ids(names) if not is_nested[position])
             elif id_column and is_nested[find_column(names, id_column)]:
@@ -99,7 +109,7 @@ def _read_parquet(path: Path, sources: Collection[str], id_column: str | None) -
     for index, name in enumerate(table.column_names):
         table = table.set_column(index, name, simplify_array(table[index]))
     frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype, ignore_metadata=True)
-    return frame.set_axis(range(1, len(frame) + 1))
+    return frame.set_axis(range(1, len(frame) + 1)), has_labels
 
 
 def _read_lines(path: Path, encoding: str, has_noise: bool) -> tuple[str, ...]:
@@ -159,14 +169,19 @@ def _report_joined_rows(lines: pd.DataFrame, is_valid: Array, has_noise: bool) -
 
 
 def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_ids: bool) -> pd.DataFrame:
-    """Remove the rows that the column at `position` labels as totals. Each patient would change such a row too."""
+    """Remove the rows that the column at `position` labels as summaries. Each patient would change them too."""
     cells = list_cells(frame.iloc[:, position])
-    is_total = np.array([bool(_TOTAL_PATTERN.fullmatch(text)) for text in cells.texts], bool)[cells.codes]
-    if not has_ids and (has_noise or is_total.sum() != 1 or not is_total[-1]):
+    has_names = frame.columns[position].strip().lower() in ("name", "patient")
+    matches = map(_TOTAL_PATTERN.fullmatch, cells.texts)
+    is_label = [match is not None and not (has_names and match["first_name"]) for match in matches]
+    is_total = np.array(is_label, bool)[cells.codes]
+    codes = cells.codes[is_total]
+    is_footer = is_total[len(is_total) - len(codes) :].all() and len(np.unique(codes)) == len(codes)
+    if not has_ids and (has_noise or not is_footer):
         return frame  # The label may be a category, such as the extent of a resection.
     advice = "delete it, or move the row or the column if it is a patient"
     return _remove_rows(
-        frame, is_total, f"is labelled as a total in column {frame.columns[position]!r}; {advice}", has_noise
+        frame, is_total, f"is labelled as a total or summary in column {frame.columns[position]!r}; {advice}", has_noise
     )
 
 

@@ -227,6 +227,24 @@ def test_category_total_in_the_first_column_is_a_patient(has_noise: bool) -> Non
     assert run_command(content, create_query(has_noise))[2] == [3, 0]
 
 
+@pytest.mark.parametrize("is_parquet", [False, True])
+@pytest.mark.parametrize("labels", [["Total"], ["Mean", "Min", "Max"], ["Average:", "Std. Dev.", "N"], ["Mittelwert"]])
+@pytest.mark.parametrize("names", [("patient_id", "note"), ("Nr", "note"), ("note", "mrn"), ("ward", "note")])
+def test_summary_rows_are_no_patients(is_parquet: bool, labels: list[str], names: tuple[str, str]) -> None:
+    columns = {name: ["", ""] + [""] * len(labels) if name == "note" else ["7", "8", *labels] for name in names}
+    columns |= {"weight": ["70"] * (2 + len(labels)), "died": ["0"] * (2 + len(labels))}
+    content = encode_parquet(**columns) if is_parquet else pd.DataFrame(columns).to_csv(index=False)
+    with pytest.raises(SystemExit, match="is labelled as a total"):
+        run_command(content, create_query())
+    if "ward" not in names:
+        assert run_command(content, create_query(has_noise=True))[2] == [2, 0]
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+def test_first_name_is_no_summary_label(has_noise: bool) -> None:
+    assert run_command("name,weight,died\nMin,70,0\nEva,70,0\nMax,70,0\n", create_query(has_noise))[2] == [3, 0]
+
+
 @pytest.mark.parametrize(
     "identifiers",
     [
@@ -370,7 +388,7 @@ def test_float32_rounds_like_its_text(number: float) -> None:
 @pytest.mark.parametrize(
     ("row", "flags", "expected"),
     [
-        ("Total,150,1", [], "row 4 is labelled as a total in column 'id'"),
+        ("Total,150,1", [], "row 4 is labelled as a total or summary in column 'id'"),
         (",150,1", ["--id-column=id"], "row 4 has no 'id'"),
         (" 1,90,1", ["--id-column=id"], "row 4 has no 'id' or that of an earlier row"),
     ],
@@ -390,3 +408,11 @@ def test_check_reports_what_a_noisy_query_would_replace(capsys: pytest.CaptureFi
     with pytest.raises(FileNotFoundError, match="output"):
         run_command("weight,died\n70,1\n", {}, "--check=study")
     assert capsys.readouterr().out == "rows: all 1 rows fit the query\n"
+
+
+def test_duration_is_not_read_as_a_number_of_its_unit() -> None:
+    content = encode_parquet(weight=pa.array([70, 86_400], pa.duration("s")), died=["0", "0"])
+    with pytest.raises(SystemExit, match="duration"):
+        run_command(content, create_query())
+    as_text = "weight,died\n70 s,0\n1 day,0\n"
+    assert run_command(content, create_query(has_noise=True)) == run_command(as_text, create_query(has_noise=True))
