@@ -11,6 +11,6 @@ Stored addresses stay valid. `bootstrap_peer`, `--validator` and `validator_addr
 
 **Cost.** An open proposal with such an address is rejected after the upgrade.
 
-**Timeouts of 100 ms** stay valid. The manual promises that range, a quorum must approve it, and the ledger cannot know the consortium's latency.
+**Timeouts of 100 ms** stay valid. The manual promises that range, a quorum must approve it, and the ledger cannot know a trainer's time. On four processes with a trainer of 1 s, all 15 rounds aborted with three timeouts of 100 ms; a vote for longer ones took 0.5 s, and rounds were then published.
 
 **Tests.** `governance.TestLedgerRefusesAnAddressThatNobodyCanDial` failed first. `membership.TestCheckDialedAddress` replaces the expected failure.

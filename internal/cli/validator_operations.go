@@ -87,6 +87,9 @@ func writeValidatorStatus(table io.Writer, status *protocol.Status) {
 		if len(round.Waits) > 0 {
 			wait := round.Waits[0]
 			longestWait = fmt.Sprintf("%.1f s for %q: %s", wait.Duration.Seconds(), wait.Hospital, wait.Step)
+			if wait.ServedHospital != "" {
+				longestWait += fmt.Sprintf(", by its own account for a workstation of %q", wait.ServedHospital)
+			}
 			if wait.Step == protocol.StepQuorum {
 				longestWait = fmt.Sprintf("%.1f s for a quorum; silent: %q",
 					wait.Duration.Seconds(), wait.SilentHospitals)

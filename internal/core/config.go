@@ -54,6 +54,8 @@ type Config struct {
 	IsFirstStartForbidden bool
 	// ForbidFirstStart, if not nil, is called once on the event loop when the ledger has a block.
 	ForbidFirstStart func() error
+	// IsDiskStalled, if not nil, reports that no synced write has ended for statistics.DiskStallTime.
+	IsDiskStalled func() bool
 	// ReadCPUTimes, if not nil, is called on the event loop at the start and the end of each round.
 	ReadCPUTimes func() statistics.CPUTimes
 	// MeasureFreeDiskBytes, if not nil, limits the batches of members to what the disk of Store holds.

@@ -33,6 +33,9 @@ func (sender *heartbeatSender) getPeerStatus() peers.Status {
 	status.AwaitedStudies = sender.sessions.AwaitedStudies
 	status.RemoteDemand = sender.sessions.RemoteDemand
 	roles := sender.roleManager.roles
+	delays := describeDelays(sender.IsDiskStalled, roles)
+	status.IsDiskStalled = delays.IsDiskStalled
+	status.ServedHospitalNumber = delays.ServedHospitalNumber
 	status.IsOutOfService = roles == nil || sender.lag.isInEndedPhase() ||
 		!sender.peers.IsHeardByQuorum(sender.state.Committee)
 	if roles == nil || roles.phase != status.Phase {

@@ -130,6 +130,7 @@ func (node *Node) Start() error {
 	node.recorder = statistics.NewRecorder(statistics.Config{
 		History: node.participations.History,
 		Host:    node.Host, Peers: node.peers, GetLedgerStatus: node.ledger.GetStatus, ReadCPUTimes: node.ReadCPUTimes,
+		GetOwnDelays: func() peers.Status { return describeDelays(node.IsDiskStalled, node.roleManager.roles) },
 	})
 	node.catchup = catchup.New(catchup.Config{
 		Host: scaledHost, Self: node.self, Logger: node.Logger,

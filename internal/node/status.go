@@ -2,6 +2,7 @@ package node
 
 import (
 	"tavora.example/fedledger/internal/auditlog"
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
@@ -99,4 +100,16 @@ func (node *Node) GetStatus() *protocol.Status {
 // isInputMissing reports that the validator neither has nor is computing the round's input artifact with digest.
 func (node *Node) isInputMissing(digest wire.Digest) bool {
 	return !node.artifacts.Has(digest) && !node.artifacts.IsWriting(digest) && node.roleManager.finishing == nil
+}
+
+// describeDelays returns the part of a heartbeat that tells the peers' monitoring why this validator is slow. Both
+// arguments may be nil.
+func describeDelays(isDiskStalled func() bool, current *roles) (status peers.Status) {
+	status.IsDiskStalled = isDiskStalled != nil && isDiskStalled()
+	if current != nil && current.gateway != nil && current.timer.IsDue() {
+		if hospital, isFound := current.gateway.FindServedHospital(); isFound {
+			status.ServedHospitalNumber = uint32(hospital) + 1
+		}
+	}
+	return status
 }

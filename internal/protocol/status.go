@@ -205,10 +205,13 @@ type Wait struct {
 	Step     Step          `json:"step"`
 	Hospital string        `json:"hospital"`
 	Duration time.Duration `json:"duration_ns"`
-	// SilentHospitals replaces Hospital for StepQuorum. It is empty if validators sent heartbeats, but no votes.
+	// SilentHospitals replaces Hospital for StepQuorum. They were out of contact, or have reported a stalled disk. It
+	// is empty if validators sent heartbeats, but no votes.
 	SilentHospitals []string `json:"silent_hospitals,omitempty"`
 	// OtherHospitals held the phase for at least half as long as Hospital.
 	OtherHospitals []string `json:"other_hospitals,omitempty"`
+	// ServedHospital is the one for whose workstation Hospital has claimed to wait, for at least half of its hold.
+	ServedHospital string `json:"served_hospital,omitempty"`
 }
 
 // MaxOtherHospitalCount bounds Wait.OtherHospitals.

@@ -223,7 +223,9 @@ func runNode(
 		Mesh: mesh, ServeClient: clients.ServeClient, Logger: logger, Tasks: tasks,
 	})
 
-	nodeConfig.Host, nodeConfig.Store = loop, disk
+	watch := &syncWatch{Store: disk}
+	nodeConfig.Host, nodeConfig.Store = loop, watch
+	nodeConfig.IsDiskStalled = watch.isStalled
 	if options.WrapHost != nil {
 		nodeConfig.Host = options.WrapHost(loop)
 	}

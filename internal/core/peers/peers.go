@@ -53,6 +53,9 @@ type Status struct {
 	AwaitedStudies membership.StudyFilter
 	// RemoteDemand is nil unless workstations of other hospitals wait at the sender.
 	RemoteDemand *RemoteDemand
+	// Only monitoring reads these. ServedHospitalNumber is 1 plus the result of Gateway.FindServedHospital, or 0.
+	IsDiskStalled        bool
+	ServedHospitalNumber uint32
 	// ReceiveBytesPerSecond is the rate of the sender's downlink.
 	ReceiveBytesPerSecond uint64
 	// SlowestSendBytesPerSecond is the lowest approved rate of a hospital that sends updates in Round, or 0.

@@ -1,6 +1,7 @@
 package statistics
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	maxViewDuration = 10 * time.Second
 	// Within retryDuration after an outage, the hospitals' order reflects their retry timers instead of their speed.
 	retryDuration = 5 * time.Second
+	// DiskStallTime is the time without a completed sync after which a validator reports a stalled disk.
+	DiskStallTime = time.Second
 )
 
 type outage struct {
@@ -59,6 +62,7 @@ func (recorder *Recorder) updateOutage(hasNewBlock bool) {
 	committee := recorder.state.Committee
 	timeout := max(peers.OverdueTimeout, recorder.config.Peers.ScaleTimeout(peers.OverdueTimeout))
 	contactTimes := recorder.config.Peers.ListContactTimes(committee, now)
+	hasStalledDisk := recorder.applyDiskStalls(contactTimes, now)
 	sortedTimes := slices.SortedFunc(slices.Values(contactTimes), time.Time.Compare)
 	quorumAt := sortedTimes[len(sortedTimes)-committee.GetQuorum()]
 	openedAt := recorder.getCurrentRecord().OpenedAt
@@ -70,7 +74,7 @@ func (recorder *Recorder) updateOutage(hasNewBlock bool) {
 	recorder.watchedAt = now
 	hasQuorum := now.Sub(getLater(quorumAt, openedAt)) <= timeout
 	if !hasQuorum {
-		if recorder.config.Peers.HasRecentQuorum(committee) {
+		if recorder.config.Peers.HasRecentQuorum(committee) && !hasStalledDisk {
 			// The peers no longer hear this validator, which they state only after the contact timeout.
 			quorumAt = quorumAt.Add(-recorder.config.Peers.GetContactTimeout())
 		}
@@ -86,6 +90,22 @@ func (recorder *Recorder) updateOutage(hasNewBlock bool) {
 	if hasQuorum && (hasNewBlock || recorder.config.GetLedgerStatus().PendingCount == 0) {
 		tracker.ongoing = nil
 	}
+}
+
+// applyDiskStalls takes a validator with a stalled disk for silent since then, because it acknowledges nothing.
+func (recorder *Recorder) applyDiskStalls(contactTimes []time.Time, now time.Time) (hasStalledDisk bool) {
+	for index, key := range recorder.state.Committee.Keys {
+		if !recorder.getPeerStatus(key).IsDiskStalled {
+			delete(recorder.stallTimes, key)
+			continue
+		}
+		recorder.stallTimes[key] = cmp.Or(recorder.stallTimes[key], now.Add(-DiskStallTime))
+		if stalledAt := recorder.stallTimes[key]; stalledAt.Before(contactTimes[index]) {
+			contactTimes[index] = stalledAt
+			hasStalledDisk = true
+		}
+	}
+	return hasStalledDisk
 }
 
 func (tracker *outageTracker) beginOutage(start time.Time) {

@@ -25,7 +25,8 @@ type Config struct {
 	Peers           *peers.Table
 	History         *History
 	GetLedgerStatus func() ledger.Status
-	// ReadCPUTimes may be nil.
+	// GetOwnDelays returns IsDiskStalled and ServedHospitalNumber of this validator. It and ReadCPUTimes may be nil.
+	GetOwnDelays func() peers.Status
 	ReadCPUTimes func() CPUTimes
 }
 
@@ -46,6 +47,8 @@ type Recorder struct {
 	outages   outageTracker
 	// watchedAt is the time of the last update of outages.
 	watchedAt time.Time
+	// stallTimes holds since when each validator that reports a stalled disk has had it.
+	stallTimes map[identity.PublicKey]time.Time
 	// idsByHospital caches listWorkstationIDs for the round in progress.
 	idsByHospital map[string][]uint32
 }
@@ -65,7 +68,7 @@ func NewRecorder(config Config) *Recorder {
 	if config.ReadCPUTimes == nil {
 		config.ReadCPUTimes = func() CPUTimes { return CPUTimes{} }
 	}
-	return &Recorder{config: config}
+	return &Recorder{config: config, stallTimes: map[identity.PublicKey]time.Time{}}
 }
 
 func (recorder *Recorder) getCurrentRecord() *record {
@@ -158,7 +161,19 @@ func (recorder *Recorder) RecordTimer(phase protocol.Phase, dueAt time.Time, hol
 	recorder.watchPendingPayloads()
 	for _, hospital := range holds {
 		recorder.phase.heldAt[hospital] = recorder.config.Host.Now()
+		hospitals := recorder.state.Membership.Hospitals
+		number := recorder.getPeerStatus(hospitals[hospital].Key).ServedHospitalNumber
+		if number > 0 && uint64(number) <= uint64(len(hospitals)) {
+			recorder.phase.served[int(hospital)] = servedHospital{hospitals[number-1].Name, recorder.config.Host.Now()}
+		}
 	}
+}
+
+func (recorder *Recorder) getPeerStatus(key identity.PublicKey) peers.Status {
+	if key == recorder.config.Peers.GetSelf() && recorder.config.GetOwnDelays != nil {
+		return recorder.config.GetOwnDelays()
+	}
+	return recorder.config.Peers.GetStatus(key)
 }
 
 // RecordServedResults notes the ended rounds for which isServed has become true.

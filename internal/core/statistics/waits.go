@@ -23,6 +23,13 @@ type phaseProgress struct {
 	activeAt []time.Time
 	// heldAt is when this validator's notice last waited for a gateway of the hospital.
 	heldAt []time.Time
+	// served holds the other hospital for whose workstation a holding validator has last claimed to wait.
+	served map[int]servedHospital
+}
+
+type servedHospital struct {
+	name      string
+	claimedAt time.Time
 }
 
 // blockWait describes the payloads that wait for the next block. since is zero if none does.
@@ -37,6 +44,7 @@ func newPhaseProgress(state *round.State) *phaseProgress {
 	progress := &phaseProgress{
 		phase: state.Phase, missingCounts: make([]int, hospitalCount),
 		activeAt: make([]time.Time, hospitalCount), heldAt: make([]time.Time, hospitalCount),
+		served: map[int]servedHospital{},
 	}
 	progress.updateCounts(state, time.Time{})
 	return progress
@@ -152,6 +160,10 @@ func (recorder *Recorder) addHold() {
 		switch name := recorder.state.Membership.Hospitals[index].Name; {
 		case endedAt.Equal(lastAt) && wait.Hospital == "":
 			wait.Hospital = name
+			if served := recorder.phase.served[index]; served.name != "" &&
+				2*recorder.outages.measureWait(dueAt, served.claimedAt) >= wait.Duration {
+				wait.ServedHospital = served.name
+			}
 		case !endedAt.IsZero() && 2*recorder.outages.measureWait(dueAt, endedAt) >= wait.Duration &&
 			len(wait.OtherHospitals) < protocol.MaxOtherHospitalCount:
 			wait.OtherHospitals = append(wait.OtherHospitals, name)

@@ -83,7 +83,7 @@ var conditionTests = map[string]struct {
 			}}
 		},
 		map[string]string{
-			"#last-wait":      "Waited 35.0 s for a quorum: " + markupName + ", hospital-5 were out of contact.",
+			"#last-wait":      "Waited 35.0 s for a quorum: " + markupName + ", hospital-5 were out of contact",
 			"#waits tbody tr": markupName + ", hospital-5no quorum35.0 s",
 		},
 	},

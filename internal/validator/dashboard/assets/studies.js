@@ -30,7 +30,7 @@ function listNotes(study) {
 }
 
 function createStateTag({ state, aborting: isAborting, unpublished_count: unpublishedCount, without_answer: lacksAnswer }) {
-  if (state === "active" && (isAborting || unpublishedCount > 1)) return createTag("critical", "active, aborting");
+  if (state === "active" && unpublishedCount > (isAborting ? 0 : 1)) return createTag("critical", "active, aborting");
   return createTag(lacksAnswer ? "warning" : stateClasses[state], state.replaceAll("_", " "));
 }
 

@@ -8,13 +8,17 @@ const stepLabels = {
   check_in_hold: "held check-in past its deadline", upload_hold: "held the uploads past their deadline",
 };
 
+const describeStep = ({ step, served_hospital: servedHospital }) =>
+  stepLabels[step] + (servedHospital ? `, by its own account for a workstation of ${servedHospital}` : "");
+
 const joinNames = (elements) => elements.flatMap((element, index) => index > 0 ? [", ", element] : [element]);
 
-function describeWait({ step, hospital, silent_hospitals: silentHospitals, other_hospitals: otherHospitals = [] }) {
+function describeWait(wait) {
+  const { step, hospital, silent_hospitals: silentHospitals, other_hospitals: otherHospitals = [] } = wait;
   const createName = (name) => createElement("bdi", {}, name);
-  if (step !== "quorum") return [...joinNames([hospital, ...otherHospitals].map(createName)), `: ${stepLabels[step]}.`];
+  if (step !== "quorum") return [...joinNames([hospital, ...otherHospitals].map(createName)), `: ${describeStep(wait)}.`];
   if (!silentHospitals) return ["a quorum: validators sent heartbeats, but too few voted."];
-  return ["a quorum: ", ...joinNames(silentHospitals.map(createName)), silentHospitals.length > 1 ? " were" : " was", " out of contact."];
+  return ["a quorum: ", ...joinNames(silentHospitals.map(createName)), silentHospitals.length > 1 ? " were" : " was", " out of contact, or had a hung disk."];
 }
 
 /** Returns the waits of round, the longest first, or undefined unless this validator has followed all of it. */
@@ -39,7 +43,7 @@ export function renderWaits(state) {
   setTable("waits", waits ?? [], [
     ["Hospital", (wait) => wait.hospital ? joinNames([wait.hospital, ...wait.other_hospitals ?? []].map((name) => createHospitalName(name, state)))
       : wait.silent_hospitals ? joinNames(wait.silent_hospitals.map((name) => createHospitalName(name, state))) : "unknown", "name"],
-    ["Step", (wait) => stepLabels[wait.step]],
+    ["Step", describeStep],
     ["Waited", (wait) => formatDuration(wait.duration_ns / 1e9), "number"],
   ]);
 }
