@@ -67,7 +67,10 @@ func TestMetricsDescribeRoundAndCoverAlertRulesAndManual(t *testing.T) {
 		}
 		for _, name := range names {
 			// dashboard.TestStudyMetricsCoverAlertRulesAndManual has the studies that these series need.
-			if !strings.HasPrefix(name, "fedledger_study_") && !strings.Contains(metrics, "\n# TYPE "+name+" ") {
+			// cli.TestWorkstationMetricsCoverAlertRulesAndManual has the workstation.
+			isElsewhere := strings.HasPrefix(name, "fedledger_study_") ||
+				strings.HasPrefix(name, "fedledger_workstation_")
+			if !isElsewhere && !strings.Contains(metrics, "\n# TYPE "+name+" ") {
 				t.Errorf("%s names %s, which the validator does not export", path, name)
 			}
 		}
