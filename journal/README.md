@@ -235,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Hung disks and a slow remote upload were blamed on an uninvolved hospital](bug-waits-blamed-the-wrong-hospital.md) | |
 | [Summary rows counted as patients](bug-summary-rows-counted-as-patients.md) | |
 | [A gateway waited for a slow hospital that sent nothing](bug-wait-for-a-hospital-that-sends-nothing.md) | |
 | [An upload flood held the close at honest gateways](bug-upload-flood-holds-honest-gateways.md) | |
