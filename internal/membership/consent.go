@@ -163,7 +163,9 @@ func (study *Study) FindConsent(hospital *Hospital) (consent Consent, isFound bo
 		return Consent{}, true
 	}
 	consent, isFound = study.Consents[hospital.Name]
-	return consent, isFound && consent.Terms == study.TermsDigest && consent.Key == hospital.Key
+	// Only a lower collusion limit changes the terms of a query, and its decline is final.
+	isFinal := consent.History.IsDeclined && study.GetQuery() != nil
+	return consent, isFound && (consent.Terms == study.TermsDigest || isFinal) && consent.Key == hospital.Key
 }
 
 // HasJoined reports whether the hospital with name has joined the current terms, and may read the study.

@@ -69,6 +69,7 @@ func (state *State) updateJoinDue(next *Snapshot, view StudyView, isNew bool) {
 	if !state.Snapshot.IsBeforeProtocol6() {
 		// A correction of the agreed time restarts the wait, whose early end could not be undone.
 		view.JoinDue.SinceUnixMillis = min(view.JoinDue.SinceUnixMillis, state.UnixMillis)
+		state.updateStoppedWait(next, view)
 		due := &view.Schedule.WorkstationDue
 		due.SinceUnixMillis = min(due.SinceUnixMillis, state.UnixMillis)
 		if study.GetID() == state.Study.GetID() && *due == (DueTime{}) && len(state.CheckIns) > 0 &&
@@ -82,9 +83,30 @@ func (state *State) updateJoinDue(next *Snapshot, view StudyView, isNew bool) {
 	}
 }
 
+// isWaitStopped reports whether the timeouts of query id do not run. Nobody can join in a halt, and no agent can check
+// in then or in a pause.
+func (snapshot *Snapshot) isWaitStopped(id membership.StudyID) bool {
+	study := snapshot.Membership.GetStudy(id)
+	return !snapshot.IsBeforeProtocol6() && study != nil &&
+		(snapshot.IsHalted || study.IsPaused || study.IsPausedByLead)
+}
+
+// updateStoppedWait keeps the remaining time in JoinDue.Delay while the wait is stopped.
+func (state *State) updateStoppedWait(next *Snapshot, view StudyView) {
+	id := view.Membership.GetID()
+	switch {
+	case view.JoinDue == DueTime{}:
+	case state.Snapshot.isWaitStopped(id):
+		view.JoinDue.SinceUnixMillis = state.UnixMillis
+		view.Schedule.WorkstationDue = DueTime{}
+	case next.isWaitStopped(id):
+		view.JoinDue = DueTime{state.UnixMillis, membership.Duration(view.JoinDue.GetRemaining(state.UnixMillis))}
+	}
+}
+
 // hasJoinTimedOut reports whether study id, which the round's snapshot has, stops waiting at the end of the round.
 func (state *State) hasJoinTimedOut(id membership.StudyID) bool {
-	if id == 0 {
+	if id == 0 || state.Snapshot.isWaitStopped(id) {
 		return false
 	}
 	due := state.Snapshot.StudyStates[id-1].Get().JoinDue
@@ -93,10 +115,11 @@ func (state *State) hasJoinTimedOut(id membership.StudyID) bool {
 
 // findJoinDeadline returns Context.JoinDeadline.
 func (snapshot *Snapshot) findJoinDeadline() (earliest time.Time) {
-	for _, study := range snapshot.StudyStates {
+	for index, study := range snapshot.StudyStates {
 		due := study.Get().JoinDue
 		deadline := time.UnixMilli(due.SinceUnixMillis).Add(time.Duration(due.Delay))
-		if due != (DueTime{}) && (earliest.IsZero() || deadline.Before(earliest)) {
+		isRunning := due != (DueTime{}) && !snapshot.isWaitStopped(membership.StudyID(index+1))
+		if isRunning && (earliest.IsZero() || deadline.Before(earliest)) {
 			earliest = deadline
 		}
 	}

@@ -7,6 +7,11 @@ var studyAccessBugs = []bug{{
 	replacement: "isWorkstation {\n\t\treturn true || context.Membership.SubstituteStudy(study).HasJoinedWith(",
 	detectors:   []string{"light.TestOnlyJoinedWorkstationsReadAStudyUntilTheyLeave"},
 }, {
+	name: "study access: an evaluation serves the model of a left study", file: "core/session/studies.go",
+	original:    "; sourceID != 0 {",
+	replacement: "; sourceID != 0 && false {",
+	detectors:   []string{"light.TestLeavingAStudyEndsTheAccessThroughItsEvaluation"},
+}, {
 	name: "study access: a light gateway gets any retained artifact", file: "node/studies.go",
 	original:    "return !node.access.IsLightPeer(key) ||",
 	replacement: "return true ||",

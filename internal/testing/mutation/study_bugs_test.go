@@ -23,8 +23,8 @@ var studyBugs = []bug{{
 	detectors:   []string{"round.TestOnlyChosenWorkstationsOfJoinedHospitalsAreEligible"},
 }, {
 	name: "terms: consent outlasts its terms", file: "membership/consent.go",
-	original:    " && consent.Terms == study.TermsDigest",
-	replacement: "",
+	original:    "isFinal := consent.History.IsDeclined && study.GetQuery() != nil",
+	replacement: "isFinal := true",
 	detectors: []string{
 		"round.TestChangedTermsNeedConsentAgain",
 		"testing/privacy.TestChangedTermsOfASmallStudy",
