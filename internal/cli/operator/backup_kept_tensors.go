@@ -24,6 +24,8 @@ import (
 // file has minSharedModelBytes. The archives of an incremental backup share those copies, as they share the segments.
 const keptListName = "kept-tensors.json"
 
+const keptCopyPrefix = "kept-"
+
 // checksumPrefix names the SHA-256 of a copy's file, by which a backup without the key of the copy finds its damage.
 const checksumPrefix = "sha256-"
 
@@ -34,7 +36,7 @@ var minSharedModelBytes = 1 << 20
 // with the content.
 func (source *backupSource) shareFile(name, id string, content io.Reader) error {
 	tag := wire.HashBytes(append([]byte(id), source.options.Keyring.FormatRecipients()...))
-	copyName := fmt.Sprintf("kept-%.16s.%.8x", path.Base(id), tag[:])
+	copyName := fmt.Sprintf("%s%.16s.%.8x", keptCopyPrefix, path.Base(id), tag[:])
 	source.keptCopyNames[name] = copyName
 	copyPath := filepath.Join(source.copyDirectory, copyName)
 	checksumPath := filepath.Join(source.copyDirectory, checksumPrefix+copyName)

@@ -27,13 +27,14 @@ import (
 //	segments/NAME.TAG        TAG follows from the segment's root and the recipients, which may change
 //	segments/kept-HASH.TAG   the kept tensors of a model, or the first model (keptListName)
 //	segments/sha256-kept-*   the checksum of that file
+//	references/ARCHIVE.txt   the kept-* files that the archive needs
 const (
 	segmentListName = "segments.json"
 	archiveSuffix   = ".backup"
 )
 
 // WriteIncrementalBackup adds an archive, and the segments that backupDirectory lacks. Of this validator's archives, it
-// then keeps the keptCount latest and the keptCount with the most entries.
+// then keeps the keptCount latest and the keptCount with the most entries, and the kept tensors that those need.
 func WriteIncrementalBackup(
 	ctx context.Context, directory, backupDirectory string, keptCount int, options BackupOptions,
 ) (BackupContents, error) {
@@ -45,6 +46,11 @@ func WriteIncrementalBackup(
 		return BackupContents{}, err
 	}
 	defer source.close()
+	unlock, err := preventDeletions(ctx, backupDirectory)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	defer unlock()
 	source.copyDirectory = filepath.Join(backupDirectory, store.SegmentDirectoryName)
 	source.keptCopyNames = map[string]string{}
 	copyNames, err := source.copyNewSegments(ctx)
@@ -57,11 +63,15 @@ func WriteIncrementalBackup(
 	err = source.writeArchive(filepath.Join(backupDirectory, name), func(archive *zip.Writer) error {
 		return addList(archive, segmentListName, copyNames)
 	})
+	if err == nil {
+		err = writeReferences(backupDirectory, name, source.keptCopyNames)
+	}
 	if err != nil {
 		return BackupContents{}, err
 	}
+	unlock()
 	source.contents.LongerArchiveCount, err = deleteOldArchives(backupDirectory, prefix, name, keptCount)
-	return source.contents, err
+	return source.contents, errors.Join(err, deleteUnusedCopies(backupDirectory))
 }
 
 // copyNewSegments returns the name of each segment's copy in copyDirectory.
