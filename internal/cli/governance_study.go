@@ -182,6 +182,17 @@ func parseStudySettings(assignments []string, roundLimit uint64) (map[string]str
 	return defaults.ExpandBudget(values, 0)
 }
 
+// copyPlan omits the participants that are not among hospitals, because new terms cannot name them.
+func copyPlan(terms *membership.Terms, hospitals []membership.Hospital) *membership.Plan {
+	hasLeft := func(name string) bool { return membership.FindHospital(hospitals, name) < 0 }
+	plan := terms.Plan
+	plan.Participants = slices.DeleteFunc(slices.Clone(plan.Participants), hasLeft)
+	if hasLeft(plan.Lead) {
+		plan.Lead = ""
+	}
+	return &plan
+}
+
 func newProposeTermsCommand() *cobra.Command {
 	var options *planFlags
 	parse := func(ctx context.Context, draft *proposalDraft, arguments []string) error {
@@ -189,7 +200,7 @@ func newProposeTermsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		draft.Plan = new(overview.Study.Terms.Plan)
+		draft.Plan = copyPlan(overview.Study.Terms, overview.Hospitals)
 		draft.Preconditions = governance.NewPreconditions(&membership.Study{Terms: overview.Study.Terms},
 			governance.PreconditionTerms)
 		draft.modelFile, err = options.updatePlan(draft.Plan)

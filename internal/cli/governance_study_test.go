@@ -43,6 +43,18 @@ func TestRepeatedHospitalFlagsAccumulate(t *testing.T) {
 	}
 }
 
+func TestCopiedTermsOmitHospitalsThatHaveLeftTheConsortium(t *testing.T) {
+	hospitals := []membership.Hospital{{Name: "a"}, {Name: "c"}, {Name: "d"}}
+	for lead, expectedLead := range map[string]string{"a": "a", "b": ""} {
+		terms := &membership.Terms{Plan: membership.Plan{Lead: lead, Participants: []string{"a", "b", "c", "d"}}}
+		plan := copyPlan(terms, hospitals)
+		if !slices.Equal(plan.Participants, []string{"a", "c", "d"}) || plan.Lead != expectedLead ||
+			len(terms.Participants) != 4 || terms.Participants[1] != "b" {
+			t.Errorf("the copy of %+v is %+v, expected one without b", terms.Plan, plan)
+		}
+	}
+}
+
 // FuzzParseDelegations requires that the lead may set each bound and choice of a valid delegation.
 func FuzzParseDelegations(f *testing.F) {
 	for _, text := range []string{"rate=1e-5:1e-2", "rate=2:1", "a=b,c", `a=b\,c`, "a=", "=", "a=:"} {
