@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Contradictions in the manual](contradictions-in-the-manual.md) | |
 | [The manual's procedures as tests](procedures-as-tests.md) | |
 | [A wait for the trainer slot ends before it costs a round](trainer-overlap.md) | |
 | [The norm test's soundness for every vector](soundness-of-the-norm-test.md) | |
@@ -235,6 +236,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [`propose terms` was refused once a participant had left the consortium](bug-terms-name-a-removed-hospital.md) | |
+| [A lower collusion limit voided the decline of a query](bug-lower-limit-voids-a-decline.md) | |
+| [A halt or a pause used up the wait of a query](bug-halt-uses-up-the-wait-of-a-query.md) | |
+| [Incremental backups never deleted kept tensors](bug-backups-keep-unused-tensors.md) | |
 | [Hung disks and a slow remote upload were blamed on an uninvolved hospital](bug-waits-blamed-the-wrong-hospital.md) | |
 | [Summary rows counted as patients](bug-summary-rows-counted-as-patients.md) | |
 | [A gateway waited for a slow hospital that sent nothing](bug-wait-for-a-hospital-that-sends-nothing.md) | |
