@@ -30,7 +30,7 @@ Pieces were only in memory. A wiped validator fetched the kept tensors again for
 
 **Cost.** A slow download writes its pieces once more, and they take at most the largest artifact for each study that lacks one, and once more, on the disk, for an hour after their last use. A model with kept ranges is hashed at its end, not while it arrives.
 
-**Limit.** Averaged tensors and an optimizer's state must arrive while validators retain them, so within `retained_rounds`. After a restart, their pieces are of use only within the opening's four steps.
+**Limit.** Averaged tensors and an optimizer's state had to arrive within `retained_rounds`, until [leases](bug-download-outlasts-the-retention.md).
 Kept tensors are reused only if they have the same order and sizes. A model that is stored whole, as the first one may be, must also have the same layout.
 
 **Tests.** `light.TestGatewayGetsAFrozenModelAfterAnOutage`, `light.TestGatewayOnALinkThatCarriesOnlyAggregatesCatchesUp`, `artifact.TestFrozenModelArrivesAcrossRoundsAndARestart`.

@@ -191,12 +191,7 @@ func (downloads *downloads) isStepAggregate(digest wire.Digest) bool {
 func (downloads *downloads) listRetained() (retained []wire.Digest) {
 	for _, study := range downloads.studies {
 		retained = append(append(retained, study.listInputs()...), study.opening.GetOptimizerState())
-		for _, step := range slices.Backward(downloads.ExtendSteps(downloads.getLineage(study))) {
-			if downloads.light.models.Has(step.Model) {
-				break
-			}
-			retained = append(retained, step.Base, step.BaseState, step.Aggregate)
-		}
+		retained = append(retained, downloads.ListStepInputs(downloads.ExtendSteps(downloads.getLineage(study)))...)
 	}
 	retained = append(retained, downloads.listBases()...)
 	now, start := downloads.light.Host.Now(), len(retained)

@@ -108,6 +108,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 	node.state = state
 	node.artifacts.Manifests = listManifests(state)
 	node.retained = newArtifactIndex(state)
+	node.catchup.UpdateLeases()
 	node.listMissingArtifacts = node.artifacts.WatchMissing(node.retained.digests)
 	node.encodedTasks = map[membership.StudyID][]byte{}
 	node.openedAt = node.Host.Now()
@@ -125,7 +126,7 @@ func (node *Node) openRound(snapshot *round.Snapshot) {
 		node.roleManager.startRoles()
 		// A validator that replays its blocks may hold the artifacts of later rounds, so it deletes none.
 		proposed, _ := node.listArtifacts()
-		node.artifacts.Retain(slices.Concat(proposed, node.retained.digests))
+		node.artifacts.Retain(slices.Concat(proposed, node.retained.digests, node.listDownloadedArtifacts()))
 	}
 	node.roleManager.deleteSecretsAfterDeparture()
 	node.storeDerivedArtifacts()

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/node/custody"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
@@ -47,9 +48,25 @@ func newArtifactIndex(state *round.State) artifactIndex {
 	return index
 }
 
-// isArtifactReadable reports whether the peer with key may read a study that retains the artifact with digest.
+// listDownloadedArtifacts returns what the own downloads and those of peers still need. The latter get at most half of
+// the disk's spare space, since a faulty peer can ask at will.
+func (node *Node) listDownloadedArtifacts() []wire.Digest {
+	isRetained := func(digest wire.Digest) bool { return len(node.retained.studies[digest]) > 0 }
+	leased, sizeBytes := node.catchup.Leases.ListDigests(isRetained)
+	if len(leased) > 0 && node.MeasureFreeDiskBytes != nil {
+		freeBytes, err := node.MeasureFreeDiskBytes()
+		if err != nil || freeBytes < uint64(custody.MinFreeDiskBytes+sizeBytes) {
+			leased = nil
+		}
+	}
+	return append(leased, node.catchup.Downloads.ListPendingInputs()...)
+}
+
+// isArtifactReadable reports whether the peer with key may read a study that retains or leases the artifact with
+// digest.
 func (node *Node) isArtifactReadable(key identity.PublicKey, digest wire.Digest) bool {
-	return slices.ContainsFunc(node.retained.studies[digest], func(id membership.StudyID) bool {
+	ids := slices.Concat(node.retained.studies[digest], node.catchup.Leases.ListStudies(digest))
+	return slices.ContainsFunc(ids, func(id membership.StudyID) bool {
 		return !node.access.IsLightPeer(key) || node.access.MayReadStudy(key, node.state.Membership.GetStudy(id)) &&
 			node.mayReadEvaluatedStudy(key, id, digest)
 	})

@@ -82,9 +82,10 @@ type Downloader struct {
 	// failedSteps holds the aggregates that have led to another model.
 	failedSteps map[wire.Digest]bool
 	// fileSizes holds the size of a model of each manifest that the plan has needed.
-	fileSizes map[*model.Manifest]int
-	histories map[membership.StudyID]*stepHistory
-	pieces    *PieceStore
+	fileSizes   map[*model.Manifest]int
+	histories   map[membership.StudyID]*stepHistory
+	historyFile *historyFile
+	pieces      *PieceStore
 	// overdueRestoration is the last one that has timed out, or nil.
 	overdueRestoration *restoration
 	// lastSource has supplied the last artifact of one piece, so it is asked first for the next.
@@ -102,8 +103,9 @@ func NewDownloader(config Config) *Downloader {
 	return &Downloader{
 		Config: config, fetcher: transfer.NewFetcher(inbox), downloads: map[wire.Digest]*download{},
 		failedSteps: map[wire.Digest]bool{}, fileSizes: map[*model.Manifest]int{},
-		histories: map[membership.StudyID]*stepHistory{},
-		pieces:    NewPieceStore(config.Holder.getCache(), pieceDirectory),
+		histories:   map[membership.StudyID]*stepHistory{},
+		historyFile: loadHistoryFile(config.Holder.getCache()),
+		pieces:      NewPieceStore(config.Holder.getCache(), pieceDirectory),
 	}
 }
 

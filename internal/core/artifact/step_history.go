@@ -28,6 +28,10 @@ type stepHistory struct {
 func (downloader *Downloader) ExtendSteps(lineage Lineage) []protocol.ModelStep {
 	study, steps := lineage.Study, lineage.Steps
 	history := downloader.histories[study]
+	if history == nil {
+		history = downloader.historyFile.takeHistory(study)
+		downloader.histories[study] = history
+	}
 	if len(steps) == 0 || history == nil {
 		downloader.histories[study] = &stepHistory{steps: steps}
 		return steps
@@ -70,5 +74,25 @@ func (downloader *Downloader) extendLineages(lineages []Lineage) []Lineage {
 	for index := range lineages {
 		lineages[index].Steps = downloader.ExtendSteps(lineages[index])
 	}
+	downloader.historyFile.saveHistories(lineages, downloader.histories)
 	return lineages
+}
+
+// ListStepInputs returns the inputs of the steps after the last one whose model is held.
+func (downloader *Downloader) ListStepInputs(steps []protocol.ModelStep) (digests []wire.Digest) {
+	for _, step := range slices.Backward(steps) {
+		if downloader.Holder.Has(step.Model) {
+			break
+		}
+		digests = append(digests, step.Base, step.BaseState, step.Aggregate)
+	}
+	return digests
+}
+
+// ListPendingInputs returns ListStepInputs for each study of the last Update, in no order.
+func (downloader *Downloader) ListPendingInputs() (digests []wire.Digest) {
+	for _, history := range downloader.histories {
+		digests = append(digests, downloader.ListStepInputs(history.steps)...)
+	}
+	return digests
 }

@@ -7,6 +7,7 @@ import (
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -28,9 +29,7 @@ func (service *Service) fetchArtifacts(computedDigests []wire.Digest) {
 	plan.Digests = slices.DeleteFunc(plan.Digests, service.Artifacts.Has)
 	if len(plan.Digests) > 0 {
 		for _, view := range state.Snapshot.ListStudies() {
-			id := view.Membership.GetID()
-			lineage := artifact.Lineage{Study: id, Manifest: &state.Membership.GetStudy(id).Manifest, Steps: view.Steps}
-			plan.Lineages = append(plan.Lineages, lineage)
+			plan.Lineages = append(plan.Lineages, service.getLineage(view))
 			for _, published := range view.Published {
 				plan.Aggregates = append(plan.Aggregates, published.Aggregate)
 			}
@@ -46,6 +45,22 @@ func (service *Service) fetchArtifacts(computedDigests []wire.Digest) {
 	}
 	service.computedDigests = computedDigests
 	service.Downloads.Update(plan)
+}
+
+func (service *Service) getLineage(view round.StudyView) artifact.Lineage {
+	id := view.Membership.GetID()
+	return artifact.Lineage{Study: id, Manifest: &service.GetState().Membership.GetStudy(id).Manifest, Steps: view.Steps}
+}
+
+// UpdateLeases is called when a round opens.
+func (service *Service) UpdateLeases() {
+	var lineages []artifact.Lineage
+	for _, view := range service.GetState().Snapshot.ListStudies() {
+		if !view.Membership.IsEnded {
+			lineages = append(lineages, service.getLineage(view))
+		}
+	}
+	service.Leases.UpdateSteps(lineages)
 }
 
 func (service *Service) isArtifactSource(key identity.PublicKey) bool {
@@ -79,6 +94,7 @@ func (service *Service) ServeArtifact(from identity.PublicKey, request artifact.
 	digest := request.Digest
 	denial := artifact.Answer{Request: request, IsUnknown: !isRetained}
 	if service.Artifacts.Has(digest) && (!isLight || !denial.IsUnknown) {
+		service.Leases.RecordRequest(from, digest)
 		service.artifactServer.Manifests = service.listProposedManifests()
 		service.artifactServer.Serve(from, request)
 		return

@@ -58,7 +58,9 @@ type Config struct {
 type Service struct {
 	Config
 	// Downloads gets the missing artifacts.
-	Downloads          *artifact.Downloader
+	Downloads *artifact.Downloader
+	// Leases holds what peers are downloading.
+	Leases             artifact.Leases
 	artifactServer     *artifact.Server
 	artifactRejections rejectionLog
 	// computedDigests is the argument of the last Update.
