@@ -236,6 +236,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A download that outlasted `retained_rounds` never finished](bug-download-outlasts-the-retention.md) | |
 | [`propose terms` was refused once a participant had left the consortium](bug-terms-name-a-removed-hospital.md) | |
 | [A lower collusion limit voided the decline of a query](bug-lower-limit-voids-a-decline.md) | |
 | [A halt or a pause used up the wait of a query](bug-halt-uses-up-the-wait-of-a-query.md) | |
