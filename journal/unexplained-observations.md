@@ -14,7 +14,7 @@ A model tried to repeat each on one shared machine. The growth of a heap has [it
 | Queries of light gateways have no `workCharger`, so a member might saturate a validator | Read, without a flood on real processes. The transport charges each query 2 ms and its answer's bytes to the member's share (`ratelimit.TestMembersShareOneFixedPoolOfWork`) | No saturation. Log scans and their signature checks are not charged, but run one at a time for all light gateways. They can occupy one core, and delay another gateway's scan by one for each faulty gateway |
 | The ledger resumed 40 s after a split of 60 validators | [Further runs](protocol-4-runs.md#the-fault-run), and a reading of the retry delays | Not reproduced. They showed [stale pongs](bug-stale-pongs-after-a-split.md), which are not shown to be its cause. Later: [three likely causes](overload-feedback.md#the-end-of-a-split) |
 | An agent's missed rounds were still `unknown` after 3.5 minutes | Only read | A check that times out in an outage delays the next by 100 times its duration, about 33 minutes. No credit is lost |
-| In `test_lasting_faults_cost_at_most_one_round`, at a load average near 200, the trainer whose signal handler had raised fetched round 2, logged nothing more and lost two rounds | 69 such trainers all restarted and were credited, at a load average near 100. The runner and the socket were read | Not reproduced. The process hung, was stopped or was killed. The test now prints its exit status and stacks. A later reading found two faults, which `test_signal_handler_may_raise_in_a_cleanup` covers: a handler's error outside the loop's `try` ended the trainer, and one at the end of a run left its watcher running. The first costs two rounds, but prints a traceback, so it is not shown to be the cause |
+| In `test_lasting_faults_cost_at_most_one_round`, at a load average near 200, the trainer whose signal handler had raised fetched round 2, logged nothing more and lost two rounds | 69 such trainers all restarted and were credited, at a load average near 100. The runner and the socket were read | Not reproduced. The process hung, was stopped or was killed. The test now prints its exit status and stacks. A later reading found two faults, which `test_signal_handler_may_raise_in_a_cleanup` covers: a handler's error outside the loop's `try` ended the trainer, and one at the end of a run left its watcher running. The first costs two rounds, but prints a traceback, so it is not shown to be the cause. Later: [a deadlock with this symptom](bug-handler-error-left-a-lock-held.md) |
 | An early acknowledgement releases a queue entry twice | `transport.TestEarlyAcknowledgementsReleaseEachEntryOnce` | No bug. Entries leave from the front, so `takenCount` is 0 once the entry being written has left |
 
 ## A faulty validator that stored no model after its faults had ended

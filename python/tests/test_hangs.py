@@ -11,7 +11,7 @@ import fedledger
 from founded_consortium import found_consortium, start_process
 
 TRAINER_SCRIPT = """
-import ctypes, signal, sys, time
+import ctypes, logging, signal, sys, time
 import fedledger
 
 def hold_lock(seconds):
@@ -46,6 +46,7 @@ def test_hang_costs_one_round(tmp_path: Path) -> None:
         ("run_trainer", "hold_lock(5)", "pass"): ([], 1),
         ("run_trainer", "pass", "hold_lock(5)"): ([], 1),
         ("loop", "time.sleep(600)", "pass"): ([1], 2),
+        ("loop", "logging.lastResort.acquire(); time.sleep(600)", "pass"): ([1], 2),
         ("loop", "pass", "time.sleep(600)"): ([2], 2),
         ("loop", "hold_lock(600)", "pass"): ([1], 2),
         ("run_trainer", "hold_lock(600)", "pass"): ([1], 2),

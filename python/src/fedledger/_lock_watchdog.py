@@ -20,6 +20,7 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from fedledger._latch import Latch
 from fedledger._restart import find_restart_command
 
 IS_SUPPORTED = sys.platform == "linux" and platform.machine() in ("x86_64", "aarch64") and sys.maxsize > 2**32
@@ -117,29 +118,35 @@ class _Chain:
 class LockWatchdog:
     """Watches one run. Only its own thread handles chains, because a signal handler may raise in the main one."""
 
-    def __init__(self, socket_path: Path, timeout: float, finished: threading.Event, variables: dict[str, str]) -> None:
+    def __init__(self, socket_path: Path, timeout: float, finished: Latch, variables: dict[str, str]) -> None:
         self._socket_path = socket_path
         self._timeout = timeout
         self._finished = finished
         arguments, environment = find_restart_command()
         environment |= variables
         self._command = _encode_strings(arguments), _encode_strings(list(map("=".join, environment.items())))
-        self._requests: queue.SimpleQueue[tuple[str, float, threading.Event]] = queue.SimpleQueue()
-        _RUNNING_WATCHDOGS.add(self)
-        threading.Thread(target=self._keep_renewing, daemon=True).start()
+        self._requests: queue.SimpleQueue[tuple[str, float, Latch]] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._keep_renewing, daemon=True)
+        self._thread.start()
 
     def set_request(self, target: str, not_before: float = 0) -> None:
         """Count the timeout from the agent's answer to `target`, which is sent no earlier than that Unix time.
 
         An empty `target` suspends the watchdog.
         """
-        applied = threading.Event()
+        applied = Latch()
         self._requests.put((target, not_before, applied))
         applied.wait(_RENEWAL_INTERVAL_SECONDS)
 
+    def stop(self) -> None:
+        self._finished.set()
+        self._requests.put(("", 0, Latch()))
+        self._thread.join(_RENEWAL_INTERVAL_SECONDS)
+
     def _keep_renewing(self) -> None:
+        _RUNNING_WATCHDOGS.add(self)
         chain = None
-        target, not_before, applied = "", 0.0, threading.Event()
+        target, not_before, applied = "", 0.0, Latch()
         while chain is not None or not self._finished.is_set():
             with suppress(queue.Empty):
                 target, not_before, applied = self._requests.get(timeout=_RENEWAL_INTERVAL_SECONDS)
@@ -160,7 +167,7 @@ _RUNNING_WATCHDOGS: set[LockWatchdog] = set()
 
 
 @atexit.register
-def _suspend_watchdogs() -> None:
+def _stop_watchdogs() -> None:
     """Keep a slow exit, during which no other Python thread runs, from counting as a hang."""
     for watchdog in list(_RUNNING_WATCHDOGS):
-        watchdog.set_request("")
+        watchdog.stop()

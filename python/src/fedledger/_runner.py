@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 
+from fedledger._latch import Latch
 from fedledger._lock_watchdog import IS_SUPPORTED, LockWatchdog
 from fedledger._restart import has_command_line, restart_process
 from fedledger._signals import StopSignals, watch_stop_signals
@@ -36,6 +37,7 @@ from fedledger._worker import TRAINER_CHANNEL
 
 _LOGGER = logging.getLogger("fedledger")
 _SIGNAL_INTERVAL_SECONDS = 0.1
+_LOG_TIMEOUT_SECONDS = 1
 
 
 class _RoundEnded(BaseException):
@@ -174,10 +176,10 @@ class _Run:
     """False for the body of a loop, which no exception can leave without ending the loop."""
     restart_environment: dict[str, str] = field(default_factory=dict)
     watchdog: LockWatchdog | None = None
+    sender: "_Sender" = field(init=False, repr=False)
     is_interruption_pending: bool = False
     previous_handler: Callable[[int, FrameType | None], object] | int = signal.SIG_DFL
-    finished: threading.Event = field(default_factory=threading.Event)
-    sending: threading.Event = field(default_factory=threading.Event)
+    finished: Latch = field(default_factory=Latch)
 
     def call_trainer(self, train: Callable[[Task], object]) -> None:
         # Schedulers and frameworks use SIGUSR1 and SIGUSR2. SIGURG is ignored by default, so one that is still in
@@ -202,7 +204,7 @@ class _Run:
             self.watchdog.set_request(ROUND_END_TARGET.format(task.round_number), earliest_end)
         # The task must not refer to this object, or only the garbage collector would free its model.
         next_target = "" if self.is_last else MISSED_TASK_TARGET.format(task.round_number)
-        task._send_file = _Sender(task._send_file, self.sending, self.watchdog, next_target, available_seconds)
+        self.sender = task._send_file = _Sender(task._send_file, self.watchdog, next_target, available_seconds)
         threading.Thread(target=self._watch_round, daemon=True).start()
 
     def _handle_signal(self, number: int, frame: FrameType | None) -> None:
@@ -218,7 +220,7 @@ class _Run:
         wait_for_round_end(self.socket_path, self.task.round_number)
         if self.task._is_sent:
             # Work after send, such as a checkpoint, gets at least the time of a run, even if the next round aborts.
-            while self.sending.is_set() and not self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
+            while self.sender.is_sending and not self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
                 pass
             if self.is_last or self.finished.wait(available_seconds):
                 return
@@ -237,7 +239,11 @@ class _Run:
             if self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
                 return
             if self.restart_timeout is not None and time.monotonic() - started_at >= self.restart_timeout:
-                _LOGGER.error("the training of round %d cannot be interrupted; restarting", self.task.round_number)
+                # The main thread may hang while it holds a lock of the log.
+                message = f"the training of round {self.task.round_number} cannot be interrupted; restarting"
+                logger_thread = threading.Thread(target=_LOGGER.error, args=(message,), daemon=True)
+                logger_thread.start()
+                logger_thread.join(_LOG_TIMEOUT_SECONDS)
                 os.environ.update(self.restart_environment)
                 restart_process()
 
@@ -247,17 +253,17 @@ class _Sender:
     """Wraps `Task._send_file`, and then lets the watchdog wait `work_seconds` and for `next_target`."""
 
     send_file: Callable[[list[memoryview]], Outcome]
-    sending: threading.Event
     watchdog: LockWatchdog | None
     next_target: str
     work_seconds: float
+    is_sending: bool = False
 
     def __call__(self, parts: list[memoryview]) -> Outcome:
-        self.sending.set()
+        self.is_sending = True
         try:
             return self.send_file(parts)
         finally:
-            self.sending.clear()
+            self.is_sending = False
             if self.watchdog is not None:
                 self.watchdog.set_request(self.next_target, time.time() + self.work_seconds)
 
