@@ -24,7 +24,7 @@ It then starts without a slot, and the log says so. No state of another study's 
 
 A new `config.toml` has the key. One without it keeps the strict limit, on which its user may rely.
 
-**Cost.** If the memory does not hold both trainers, one fails, and counts as a dropout instead of being absent. A first run that needs more than its turn can still start too late, because its duration is unknown.
+**Cost.** If the memory does not hold both trainers, one fails, and counts as a dropout instead of being absent. With the strict limit, a run that hangs still keeps its slot until its round ends, because ending it at its turn would cost each slower trainer its credit. A first run that needs more than its turn can still start too late, because its duration is unknown.
 
 | Runs of 35 s in a `training_time` of 50 s, beside runs of 5 s, until two long ones are credited | Rounds lost before | Now |
 |---|---|---|

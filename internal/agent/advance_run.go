@@ -99,13 +99,17 @@ func (agent *agent) updateAdvanceRun(ctx context.Context, task *workstation.Task
 		run.trained, run.err = agent.trainInAdvance(ctx, run, isLast)
 		if run.err == nil {
 			run.storage.Go(func() { agent.saveAdvanceResult(task, run.trained) })
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil && !errors.Is(run.err, errNoTimeInRepetition) {
 			agent.logger.Warn("training has failed", "task", task.GetTaskNumber(), "error", run.err)
 		}
 	}()
 }
 
 func (agent *agent) trainInAdvance(ctx context.Context, run *advanceRun, isLast bool) ([]byte, error) {
+	extension, err := agent.findRepetitionTime(ctx, run.task)
+	if err != nil {
+		return nil, err
+	}
 	offered, err := agent.prepareTask(ctx, run.task)
 	if err != nil {
 		return nil, err
@@ -116,11 +120,15 @@ func (agent *agent) trainInAdvance(ctx context.Context, run *advanceRun, isLast 
 	offered.uploadDeadline.Store(new(offered.deadline.Add(run.task.GetCheckInTimeout())))
 	offered.nextUploadDeadline = offered.deadline.Add(run.task.GetTrainingTime() + 2*run.task.GetCheckInTimeout())
 	offered.isInAdvance = true
+	offered.deadline = offered.deadline.Add(extension)
 	if _, err := agent.trainer.waitUntilAvailable(ctx); err != nil {
 		return nil, err
 	}
 	if agent.slots.isNeededBy(run.task) {
-		offered.slotRequest = &slotRequest{agent.slots, run.task, agent.logger, agent.getRunDuration(run.task)}
+		offered.slotRequest = &slotRequest{
+			slots: agent.slots, source: run.task, logger: agent.logger, dueAt: offered.deadline,
+			runDuration: agent.getRunDuration(run.task),
+		}
 	}
 	if agent.trackFirstRun(run.task) {
 		offered.firstRunLimit = run.task.GetTrainingTime()
@@ -150,7 +158,8 @@ func (agent *agent) stopAdvanceRun(cause error) {
 	if !isResultKept {
 		agent.removeAdvanceResult()
 	}
-	if errors.Is(run.err, errTaskNotRequested) || run.err != nil && !run.hasStartedTrainer {
+	if errors.Is(run.err, errTaskNotRequested) ||
+		run.err != nil && !run.hasStartedTrainer && !errors.Is(run.err, errNoTimeInRepetition) {
 		agent.slots.withdraw(agent.Study)
 	}
 	agent.trainer.reportOutcome(*cmp.Or(run.use, &resultUse{task: run.task.GetTaskNumber(), withdrawal: cause}))

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +23,30 @@ type heldUpdate struct {
 	WasRepeated bool `json:"was_repeated,omitempty"`
 
 	trained []byte
+}
+
+var errNoTimeInRepetition = errors.New("the round repeats one that has no update of this workstation, and leaves no " +
+	"time to train")
+
+// findRepetitionTime returns the time that a new run gets if source is a repetition, which is due at once, and else 0.
+// It fails unless a whole run fits into check-in, because a trainer that stops at its deadline would dilute the mean.
+func (agent *agent) findRepetitionTime(ctx context.Context, source *workstation.Task) (time.Duration, error) {
+	trainingTime := source.GetTrainingTime()
+	if time.Until(source.GetDueTime()) > min(time.Second, trainingTime/2) || source.GetTaskNumber() <= 1 {
+		return 0, nil
+	}
+	result, err := agent.waitForResult(ctx, source.GetTaskNumber()-1)
+	if err != nil || !result.IsRepeated {
+		return 0, err
+	}
+	if studyID, err := agent.client.GetStudyID(ctx); err != nil || studyID != result.StudyID {
+		return 0, err
+	}
+	available := min(trainingTime, source.GetCheckInTimeout()*3/4)
+	if cmp.Or(agent.getRunDuration(source), trainingTime) > available {
+		return 0, errNoTimeInRepetition
+	}
+	return available, nil
 }
 
 // listStudyValues ends with the version of the data.

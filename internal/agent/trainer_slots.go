@@ -120,6 +120,7 @@ type slotRequest struct {
 	slots  *trainerSlots
 	source *workstation.Task
 	logger *slog.Logger
+	dueAt  time.Time
 	// runDuration is runTimer.fixedDuration.
 	runDuration time.Duration
 }
@@ -131,9 +132,9 @@ func (request *slotRequest) acquire(ctx context.Context) (deadline time.Time, re
 	turn, _ := slots.computeTurn(source)
 	// Check-in outlasts the due time. A part of it lets the previous turn end, and the rest covers a slower run.
 	allowance := min(source.GetCheckInTimeout(), turn) / 4
-	latestStart := source.GetDueTime().Add(allowance - max(turn, request.runDuration))
+	latestStart := request.dueAt.Add(allowance - max(turn, request.runDuration))
 	release, _, err = slots.acquire(ctx, request.logger, latestStart)
-	deadline = source.GetDueTime()
+	deadline = request.dueAt
 	if turn, isShared := slots.computeTurn(source); isShared && turn < time.Until(deadline) {
 		deadline = time.Now().Add(turn)
 	}
