@@ -22,8 +22,8 @@ func (agent *agent) listResultValues(source *workstation.Task) []string {
 	return append(agent.listStudyValues(source), agent.Command...)
 }
 
-// saveAdvanceResult only logs an error, because a later process can train again. A query's answer is not stored, so that
-// a restart after a correction of the table computes it again.
+// saveAdvanceResult only logs an error, because a later process can train again. A query's answer is not stored, so
+// that a restart after a correction of the table computes it again.
 func (agent *agent) saveAdvanceResult(source *workstation.Task, trained []byte) {
 	if source.GetQuery() != nil {
 		return

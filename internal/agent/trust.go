@@ -53,6 +53,15 @@ func (directory Directory) newClient(configuration workstation.Config) (*worksta
 	return workstation.NewClient(configuration)
 }
 
+// InstallFirstTrust stores trust, which may be empty, unless an agent has used the directory. Its first start then
+// knows the hospital's standby, also while the validator is down.
+func (directory Directory) InstallFirstTrust(trust []byte) error {
+	if _, err := os.Stat(directory.getRoundsPath()); len(trust) == 0 || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return durable.ReplaceFile(directory.getTrustPath(), trust, 0o600)
+}
+
 // readLatestTrust returns the most recently saved trust of any study but ownStudy, or nil. The agent of an unreadable
 // one reports that.
 func (directory Directory) readLatestTrust(ownStudy string) (trust []byte) {

@@ -154,6 +154,12 @@ func configureInvitationServer(
 	if err := checkInvitationLimits(server, hospital, overview); err != nil {
 		return nil, err
 	}
+	if hospital.Standby.IsEnrolled() {
+		server.Offer.Trust, err = client.FetchTrust(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
 	return hospital, completeOffer(&server.Offer, hospital, client.Directory)
 }
 

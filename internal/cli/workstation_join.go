@@ -112,6 +112,9 @@ func installOffer(
 	if _, err := replaceGenesis(command, genesisPath, genesis); err != nil {
 		return nil, err
 	}
+	if err := directory.InstallFirstTrust(offer.Trust); err != nil {
+		return nil, err
+	}
 	return keyfile.LoadIdentity(string(directory))
 }
 

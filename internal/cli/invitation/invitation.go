@@ -37,6 +37,8 @@ type Offer struct {
 	GenesisFile    []byte `json:"genesis_file"`
 	// BootstrapPeer is the hospital's validator, or empty if the founding charter has its current key and address.
 	BootstrapPeer string `json:"bootstrap_peer"`
+	// Trust is a first trust.json, which names the hospital's standby. It is empty without one.
+	Trust []byte `json:"trust,omitempty"`
 	// Standby is nil unless the invitation is for a standby gateway.
 	Standby *StandbyOffer `json:"standby,omitempty"`
 }
