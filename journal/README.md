@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Do paused agents cost others their check-in?](trial-of-paused-agents.md) | |
 | [Contradictions in the manual](contradictions-in-the-manual.md) | |
 | [The manual's procedures as tests](procedures-as-tests.md) | |
 | [A wait for the trainer slot ends before it costs a round](trainer-overlap.md) | |
@@ -236,6 +237,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A repetition offered a task whose deadline had passed](bug-repetition-offered-a-task-without-time.md) | |
+| [An error of a signal handler could leave a trainer deadlocked](bug-handler-error-left-a-lock-held.md) | |
+| [Partly open: a first start did not know the hospital's standby](bug-first-start-did-not-know-the-standby.md) | |
 | [A download that outlasted `retained_rounds` never finished](bug-download-outlasts-the-retention.md) | |
 | [`propose terms` was refused once a participant had left the consortium](bug-terms-name-a-removed-hospital.md) | |
 | [A lower collusion limit voided the decline of a query](bug-lower-limit-voids-a-decline.md) | |
