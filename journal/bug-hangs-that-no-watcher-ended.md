@@ -11,6 +11,9 @@
 A caller of `next` may never ask for another task, and a loop in a notebook or a second thread is not what the command line starts. Neither is restarted.
 A loop whose first run fills a cache would be late after every restart, so its timeout doubles until a run ends by itself.
 
+**Regression.** A model's trial found that a script whose iterator was in a variable was restarted during its work after a `break`, and so trained again without end. Only a collected generator learns of a `break`.
+A thread now ends the watch once the caller's frame has left the statement (`test_work_after_a_loop_is_not_watched`, which failed before).
+
 ## A restart without the lock
 
 The process must keep its ID, because a container or a service manager watches that. So only one of its own threads can restart it, and that must call `execve` without running Python.

@@ -1,19 +1,20 @@
 """A `for` loop over the tasks, in which a hang costs one round."""
 
-import dis
 import multiprocessing
 import os
 import sys
 import threading
 from collections.abc import Iterator
-from types import FrameType
 
 from fedledger import _transport
+from fedledger._for_statement import ForStatement, find_for_statement
+from fedledger._latch import Latch
 from fedledger._restart import has_command_line
 from fedledger._runner import _Run
 from fedledger._task import Task
 from fedledger._worker import TRAINER_CHANNEL
 
+_POLL_INTERVAL_SECONDS = 0.1
 _RESTART_COUNT_VARIABLE = "FEDLEDGER_RESTART_COUNT"
 """The restarts since the loop last reached its next iteration."""
 
@@ -40,7 +41,9 @@ def receive_tasks(
     socket_path = _transport.find_socket_path(directory)
     restart_count = int(os.environ.get(_RESTART_COUNT_VARIABLE, "0"))
     for task in _transport.receive_tasks(directory, connect_timeout=connect_timeout):
-        if socket_path is None or TRAINER_CHANNEL is not None or not _is_in_for_statement(sys._getframe(1)):
+        # A caller of `next` may never ask for another task.
+        statement = find_for_statement(sys._getframe(1))
+        if socket_path is None or TRAINER_CHANNEL is not None or statement is None:
             yield task
             continue
         # Without a restart, the open request still shows the agent that the trainer has not exited.
@@ -52,6 +55,7 @@ def receive_tasks(
         run.restart_environment[_RESTART_COUNT_VARIABLE] = str(restart_count + 1)
         try:
             run.start_watching()
+            threading.Thread(target=_finish_after_statement, args=(statement, run.finished), daemon=True).start()
             yield task
         finally:
             run.finished.set()
@@ -65,8 +69,7 @@ def _can_restart() -> bool:
     return is_main_thread and not is_notebook and multiprocessing.parent_process() is None and has_command_line()
 
 
-def _is_in_for_statement(frame: FrameType) -> bool:
-    """Return whether `frame` waits for a loop's next item. A caller of `next` may never ask for another task."""
-    # Each instruction has two bytes, and inline caches, whose operation is 0, may follow it.
-    operations = frame.f_code.co_code[: frame.f_lasti + 1 : 2].rstrip(b"\0")
-    return operations[-1] == dis.opmap["FOR_ITER"]
+def _finish_after_statement(statement: ForStatement, finished: Latch) -> None:
+    while not finished.wait(_POLL_INTERVAL_SECONDS):
+        if not statement.is_running():
+            finished.set()
