@@ -167,3 +167,19 @@ The other two scenarios are meant for 13 machines. On 8 cores of an overloaded o
 | `handshake-floods` | 15 to 17 s between openings | 44 to 65 s. The flooders try 48,000 connections a second on the same cores | None lost in 10 rounds. A timeout of 7 minutes ended the run before its checks |
 
 The miss of `upload-floods` is therefore not the known issue: it held the uploads, not check-in. Which gateway held them, and why, was not traced.
+
+## Two attempts to shorten the holds
+
+Each wait [above](#why-floods-misses-its-limit) was removed in a temporary build, and tested in virtual time.
+
+| Attempt | Result |
+|---|---|
+| A gateway that fails during check-in gets 3 s after the deadline in place of 10 s | `TestFlooderThatStopsReadingAtMostDoublesFourRounds` passes, and no other test of the deadlines or the gateway fails. But it shortens the documented time in which a gateway may restart for its firewalled workstations, and leaves the second wait |
+| Check-in ignores a validator's statement that its workstations wait | Punctual workstations are refused as late: `TestRosterWaitsForACheckInAtAGatewayInThePreviousRound` and `TestCheckInWaitsForAValidatorThatCatchesUpOnlyForItsOwnWorkstations` fail |
+
+Neither was kept, and no rule can meet the scenario's limit against every flooder. An honest gateway may need the whole `grace_period` for a workstation that was punctual, and until it delivers, the validators see only its heartbeats.
+A flooder can send the same heartbeats in each round. So any rule that keeps the credit lets it add `grace_period` to each round, and the ratio is at least (2.2 s + 10 s) / 2.2 s with the scenario's settings.
+The holds are inside the term G of the close bound.
+
+`handshake-floods` was traced at e9f50bfd on 32 otherwise idle cores. It finished in 200 s and lost no credit, but `round_s` went from 2.2 to 18.7 s. A flooder's own gateway held check-in for 5 to 22 s in each round, which is the same wait.
+The part above 19 s is probably the run clock, as the flooders kept the machine 87% busy. Without that hold the ratio is still about 2.3 on one machine: the uploads took 2.7 to 4.8 s in place of 1.6, and the close 0.8 to 1.5 s in place of 0.4.

@@ -86,3 +86,34 @@ func TestQuotasForSingleValidatorsStayInsideTheBoundOfAStep(t *testing.T) {
 		return nil
 	})
 }
+
+// The faulty author's own copy and the fetched one share the downlink. The other validators form a quorum meanwhile.
+func TestQuotaOfAFlooderStaysInsideTheBoundOfAStepOnASlowLink(t *testing.T) {
+	t.Parallel()
+	const validatorCount, slowMbitPerSecond = 4, 2
+	cluster := startCluster(t, validatorCount, Options{})
+	order := cluster.listNextLeaders(validatorCount)
+	faulty, slow := order[2], order[3]
+	cluster.limitLinks(30, slow, slowMbitPerSecond, true)
+	for index := range mempool.QuotaBodyBytes / protocol.MaxPayloadBodyBytes {
+		body := fmt.Sprint(index) + strings.Repeat("x", protocol.MaxPayloadBodyBytes-1)
+		payloads := []protocol.Payload{faulty.signPayload(1, body)}
+		for _, receiver := range order[:3] {
+			if err := receiver.receiveValue(faulty, KindPayloads, payloads); err != nil {
+				t.Fatal(err)
+			}
+		}
+		faulty.sendValue(slow, KindPayloads, payloads)
+	}
+	cluster.RunFor(100 * time.Millisecond)
+	rate := host.Rate(host.UsableShare * slowMbitPerSecond * 125_000)
+	limit := computeOrderingBound(1) + rate.ComputeTime(mempool.QuotaBodyBytes+mempool.StandbyQuotaBodyBytes)
+	// Each payload arrives at most twice.
+	actual := cluster.requireCommit(order[0], 2*limit)
+	knownissue.ExpectFailure(t, "a flooder's ledger quota leaves a slow validator behind", func() error {
+		if actual > limit {
+			return fmt.Errorf("the slow validator executes a payload after %v, expected at most %v", actual, limit)
+		}
+		return nil
+	})
+}
