@@ -121,7 +121,7 @@ func runCommand(arguments []string, output io.Writer) (exitCode int) {
 	check.checkVerdicts(log)
 	check.checkDeadlines(log)
 	check.checkProgress()
-	check.checkResources()
+	check.checkResources(log)
 	return check.printVerdicts()
 }
 

@@ -357,7 +357,7 @@ func TestFalsifiedRecordFails(t *testing.T) {
 			},
 		},
 		"slow close": {
-			promiseClose, func(run *fixture) { run.report["rounds"] = []object{{"close_s": 23}, {}} },
+			promiseClose, func(run *fixture) { run.report["rounds"] = []object{{"close_s": 14}, {}} },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -27,9 +28,13 @@ func (check *checker) checkRosterTimes(log *replayedLog) {
 		if previous.isInvestigated {
 			stepCount += 3
 		}
-		bound := cmp.Or(check.maxRosterTime, sealInterval+time.Duration(settings.CheckInTimeout+settings.GracePeriod)+
-			3*minBatchTime+time.Duration(stepCount)*computeOrderingBound(len(round.validators)))
 		span := interval{check.getEndTime(log, index-1), round.roster.Time}
+		hold := time.Duration(settings.GracePeriod)
+		if check.hasFaultyGateway(index, span) {
+			hold += 3 * minBatchTime
+		}
+		bound := cmp.Or(check.maxRosterTime, sealInterval+time.Duration(settings.CheckInTimeout)+hold+
+			time.Duration(stepCount)*computeOrderingBound(len(round.validators)))
 		// A loss of the quorum restarts the bound.
 		start := span.start
 		for _, loss := range losses {
@@ -40,6 +45,19 @@ func (check *checker) checkRosterTimes(log *replayedLog) {
 		check.require(promiseRoster, span.end.Sub(start) <= bound,
 			"the roster of round %d takes %v with a quorum, expected at most %v", index+1, span.end.Sub(start), bound)
 	}
+}
+
+// hasFaultyGateway reports whether any has a fault during span, in the round at index. Only such a gateway may hold a
+// phase for its whole bound H, so any other round must keep to the grace period and the time of its links.
+func (check *checker) hasFaultyGateway(index int, span interval) bool {
+	isActive := func(period faultPeriod) bool { return period.getInterval().overlaps(span) }
+	for _, faults := range check.report.Faults {
+		if slices.ContainsFunc(faults.Periods, isActive) {
+			return true
+		}
+	}
+	round := check.report.Rounds[index]
+	return len(check.assumedFaulty)+len(round.FaultyValidators)+len(round.FaultyStandbys) > 0
 }
 
 // getEndTime returns when the round at index, which has a result, had ended at the latest.

@@ -33,6 +33,7 @@ type studyPlan struct {
 	DropoutFraction    float64 `json:"dropout_fraction"`
 	Settings           struct {
 		Privacy               string
+		ServerOptimizer       string   `json:"server_optimizer"`
 		CheckInTimeout        duration `json:"check_in_timeout"`
 		SubmitTimeout         duration `json:"submit_timeout"`
 		TrainingTime          duration `json:"training_time"`

@@ -141,15 +141,21 @@ func computeOrderingBound(validatorCount int) time.Duration {
 	return 4*viewTimeout + time.Duration(getFaultLimit(validatorCount)+1)*(2*viewTimeout+electionTime)
 }
 
-// computeBatchTime returns the largest B(h) of docs/protocol.md.
-func (check *checker) computeBatchTime(validatorCount, elementCount int, isPacked bool) time.Duration {
+// computeBatchTime returns the largest B(h) of docs/protocol.md. Without isWorstCase, it counts only stated link rates.
+func (check *checker) computeBatchTime(validatorCount, elementCount int, isPacked, isWorstCase bool) time.Duration {
 	hospitals := check.genesis.Membership.Hospitals
 	if isPacked {
 		elementCount -= elementCount / 1024 * 512
 	}
 	shardMbit := 32e-6 * float64(elementCount) / float64((validatorCount-1)/3+1)
-	batchTime := minBatchTime
+	var batchTime time.Duration
+	if isWorstCase {
+		batchTime = minBatchTime
+	}
 	for _, hospital := range hospitals {
+		if hospital.LinkMbitPerSecond == 0 && !isWorstCase {
+			continue
+		}
 		shardCount := len(hospitals)
 		if hospital.HasNoValidator {
 			shardCount = validatorCount
@@ -172,8 +178,9 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 		}
 		closeTime := time.Duration(check.report.Rounds[index].CloseSeconds * float64(time.Second))
 		submitTimeout, parameterCount := check.getRoundTerms(round)
-		gracePeriod := time.Duration(settings.GracePeriod) +
-			3*check.computeBatchTime(len(round.validators), parameterCount, round.isPacked)
+		span := interval{round.roster.Time, round.result.Time.Add(closeTime)}
+		gracePeriod := time.Duration(settings.GracePeriod) + 3*check.computeBatchTime(len(round.validators),
+			parameterCount, round.isPacked, check.hasFaultyGateway(index, span))
 		if round.maskLayerCount == 2 {
 			gracePeriod += 6400 * (time.Millisecond + time.Duration(parameterCount))
 		}
@@ -190,7 +197,7 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 			check.require(promisePeriod, delay >= -clockTolerance,
 				"the uploads of round %d end %v before their deadline", index+1, -delay)
 		}
-		if !slices.ContainsFunc(losses, interval{round.roster.Time, round.result.Time.Add(closeTime)}.overlaps) {
+		if !slices.ContainsFunc(losses, span.overlaps) {
 			longestClose, longestDelay = max(longestClose, closeTime), max(longestDelay, delay)
 			check.require(promiseClose, max(closeTime, delay) <= bound,
 				"round %d closes in %v, %v after its deadline, expected at most %v", index+1, closeTime, delay, bound)
@@ -201,10 +208,9 @@ func (check *checker) checkDeadlines(log *replayedLog) {
 }
 
 // checkResources compares the peaks of the last fifth of a soak with those of the second.
-func (check *checker) checkResources() {
+func (check *checker) checkResources(log *replayedLog) {
 	rounds, logBytes := check.report.Rounds, int64(len(bytes.Join(check.entries, nil)))
-	// With studies, the retained models grow throughout the run.
-	if len(rounds) < minSoakRounds || len(check.scenario.Studies) > 0 {
+	if len(rounds) < minSoakRounds {
 		return
 	}
 	var memory, descriptors, disk [5]int64
@@ -213,11 +219,31 @@ func (check *checker) checkResources() {
 		memory[part], descriptors[part], disk[part] = max(memory[part], round.ResidentBytes),
 			max(descriptors[part], round.DescriptorCount), max(disk[part], round.DiskBytes)
 	}
+	retainedBytes := check.countRetainedBytes(log.rounds[min(2*len(rounds)/5, len(log.rounds)):])
 	fmt.Fprintf(check.output, "peaks by fifth of the run: resident bytes %v, descriptors %v, disk bytes %v; the log "+
 		"has %d bytes\n", memory, descriptors, disk, logBytes)
 	check.require(promiseFlat, memory[4] <= memory[1]*5/4, "resident bytes grow from %d to %d", memory[1], memory[4])
 	check.require(promiseFlat, descriptors[4] <= descriptors[1]*5/4, "descriptors grow from %d to %d",
 		descriptors[1], descriptors[4])
-	check.require(promiseFlat, disk[4] <= disk[1]+2*logBytes+writeBufferBytes, "disk bytes grow from %d to %d",
-		disk[1], disk[4])
+	check.require(promiseFlat, disk[4] <= disk[1]+2*logBytes+writeBufferBytes+retainedBytes,
+		"disk bytes grow from %d to %d", disk[1], disk[4])
+}
+
+// countRetainedBytes bounds what a validator keeps of rounds: a model, an aggregate and an optimizer's state for each
+// published round of a study. The runner lets no study outlast retained_rounds, so none of those is deleted.
+func (check *checker) countRetainedBytes(rounds []*roundLog) (sizeBytes int64) {
+	const elementBytes = 4
+	for _, round := range rounds {
+		plan := check.findPlan(round)
+		if plan == nil || round.result == nil || !round.isPublished() {
+			continue
+		}
+		_, parameterCount := check.getRoundTerms(round)
+		vectorCount := 2
+		if plan.Settings.ServerOptimizer != "" {
+			vectorCount = 4
+		}
+		sizeBytes += int64(vectorCount * elementBytes * parameterCount)
+	}
+	return sizeBytes
 }

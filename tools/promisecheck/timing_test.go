@@ -32,24 +32,48 @@ func TestStallsAreCheckedAgainstTheCurrentValidators(t *testing.T) {
 	requireBroken(t, run, promiseResume)
 }
 
-// Round 1 ends at 60 s, and the bound is 5.25 s + 9 s + 3 · 3.4 s.
+// Round 1 ends at 60 s, and the bound is 5.25 s + 3 · 3.4 s. A faulty gateway adds 9 s.
 func TestRosterTimeIsBoundedWhileAQuorumIsConnected(t *testing.T) {
 	run := newFixture()
 	setRosterTime := func(seconds int) {
 		run.entries[secondCreditIndex-1]["time"] = testStart.Add(time.Duration(seconds) * time.Second)
 		run.entries[len(run.entries)-1]["time"] = testStart.Add(time.Duration(seconds/60+1) * time.Minute)
 	}
-	setRosterTime(84)
+	setRosterTime(75)
 	requireKept(t, run, promiseRoster)
-	setRosterTime(85)
+	setRosterTime(76)
 	requireBroken(t, run, promiseRoster)
 	run.addLaterFault("kill", 2, 3)
+	requireBroken(t, run, promiseRoster)
 	setRosterTime(144)
 	requireKept(t, run, promiseRoster)
 	setRosterTime(145)
 	requireBroken(t, run, promiseRoster)
 	run.flags = []string{"--max-roster", "25s"}
 	requireKept(t, run, promiseRoster)
+}
+
+func TestOnlyAFaultyGatewayMayHoldTheCloseForItsWholeBound(t *testing.T) {
+	run := newFixture()
+	run.report["rounds"] = []object{{"close_s": 22}, {}}
+	requireBroken(t, run, promiseClose)
+	run.report["rounds"] = []object{{"close_s": 22, "faulty_validators": []int{3}}, {}}
+	requireKept(t, run, promiseClose)
+	run.report["rounds"] = []object{{"close_s": 23, "faulty_validators": []int{3}}, {}}
+	requireBroken(t, run, promiseClose)
+}
+
+func TestGrowingResourceUseFailsWithStudies(t *testing.T) {
+	for _, field := range []string{
+		"max_validator_rss_bytes", "max_validator_descriptor_count", "max_validator_disk_bytes",
+	} {
+		run, rounds := newStudyFixture(), []object{}
+		for round := range minSoakRounds {
+			rounds = append(rounds, object{field: round << 20})
+		}
+		run.report["rounds"] = rounds
+		requireBroken(t, run, promiseFlat)
+	}
 }
 
 func TestResumptionIsCheckedAfterAnOutsideSplit(t *testing.T) {
