@@ -237,6 +237,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Open: a flooder cuts off a validator on 2 Mbit/s](bug-flooder-cuts-off-a-slow-validator.md) | |
 | [A repetition offered a task whose deadline had passed](bug-repetition-offered-a-task-without-time.md) | |
 | [An error of a signal handler could leave a trainer deadlocked](bug-handler-error-left-a-lock-held.md) | |
 | [Partly open: a first start did not know the hospital's standby](bug-first-start-did-not-know-the-standby.md) | |
