@@ -16,3 +16,15 @@ A model's reading of the tests' history listed these. The checks of sealing, upl
 | Tests that need Chromium, promtool, root or namespaces | They skip without them | Unchanged: all already fail with `CI` set. `make test-toolchains` runs those of `wire/canonical` with the reference Go, and `make test-upgrade` is in CI |
 | `garbage.json` and `combined/standby-liars.json` | They were much smaller than the reference scenarios of those names, and six others had no copy | `scenarios/` has all 36 unchanged. The smaller two end in `-small` |
 | The largest roster in the tests of `model` | 65,000 instead of 100,000 | Unchanged: it is `MaxTotalQuota`, so no larger roster exists |
+
+## The reproductions that had been changed to pass
+
+[Three scripts](earlier-reproductions.md#changed-scripts) had been edited, and two proved little. All ran again unchanged at 14c87310, at a load average near 160.
+
+| Script | Result |
+|---|---|
+| `275925f/gateways` 05, without the added wait | Passes |
+| `1aee754/outside` 01 | Passes, once the library that it reads is in the module cache |
+| `1aee754/reports` 14 | **Its set-up fails:** it waits for a task in round 2, which probably repeats round 1 and so has none. With `norm_limit=64` and no other change, all 12 agents are credited |
+| `1aee754/outside` 04 | Passes on Python 3.14.8 too |
+| `1aee754/outside` 08 | It feeds a metric that the alert no longer reads, so it cannot fail. `deploy/prometheus/alerts_test.yml` has its case with the present metric, and requires the alert after two aborts |
