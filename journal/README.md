@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [A test that hung, and a member's memory](suspicions-of-a-hang-and-of-memory.md) | |
 | [Do paused agents cost others their check-in?](trial-of-paused-agents.md) | |
 | [Contradictions in the manual](contradictions-in-the-manual.md) | |
 | [The manual's procedures as tests](procedures-as-tests.md) | |
