@@ -25,6 +25,8 @@ const (
 	longBatchPauseDivisor = 4
 	// spreadSharePerMember is the sealingRule.spreadShare for each member that a validator has.
 	spreadSharePerMember = 1.0 / 60
+	// maxLastWorkstationSpread bounds that part of the wait for the last workstation, which can cost only one batch.
+	maxLastWorkstationSpread = time.Second
 	// receiptMargin is added to the time that the gateway states for a receipt. It covers f changes of leader.
 	receiptMargin = 24 * time.Second
 

@@ -168,5 +168,8 @@ func (rule sealingRule) computePause(waiting backlog) time.Duration {
 	span := waiting.lastRequestAt.Sub(waiting.firstRequestAt) + rule.minPause
 	meanGap := span / time.Duration(max(1, waiting.expectedCount-waiting.missingCount))
 	spread := min(time.Duration(rule.spreadShare*float64(waiting.lastRequestAt.Sub(rule.origin))), minSealInterval)
+	if waiting.missingCount == 1 {
+		spread = min(spread, maxLastWorkstationSpread)
+	}
 	return rule.minPause + max(min(meanGap*time.Duration(waiting.missingCount), rule.slotTime), spread)
 }

@@ -13,6 +13,7 @@ import (
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
@@ -189,11 +190,11 @@ func TestGatewayAmongManyHospitals(t *testing.T) {
 	}{
 		"burst": {listTimes(15, 0, 0), []int{15}, 250 * time.Millisecond},
 		"two pauses": {
-			append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 2250 * time.Millisecond,
+			append(listTimes(13, 0, 0), 2*time.Second, 4*time.Second), []int{13, 1, 1}, 1250 * time.Millisecond,
 		},
-		"slow burst": {listTimes(15, 0, time.Second), []int{15}, 5500 * time.Millisecond},
+		"slow burst": {listTimes(15, 0, time.Second), []int{15}, 1250 * time.Millisecond},
 		"late burst with a pause": {
-			append(listTimes(14, 8*time.Second, 0), 11*time.Second), []int{15}, 5500 * time.Millisecond,
+			append(listTimes(14, 8*time.Second, 0), 11*time.Second), []int{15}, 1250 * time.Millisecond,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -283,6 +284,19 @@ func TestSealingFollowsTheCertificatesAndNotTheEstimatedRate(t *testing.T) {
 			requireBatchSizes(t, cluster, test.expectedSizes...)
 		})
 	}
+}
+
+func TestWrongEstimateBeyondTheGracePeriodDelaysNoReceipt(t *testing.T) {
+	const maxWait = 5400 * time.Millisecond
+	cluster := startHospital(t)
+	cluster.Validators[0].LinkRates.Send = computeRate(30 * time.Second)
+	actual := runArrivals(cluster, listTimes(14, time.Second/2, time.Second))
+	knownissue.ExpectFailure(t, "before its first batch, a gateway cannot tell that from a slow link", func() error {
+		if actual > maxWait {
+			return fmt.Errorf("a receipt took %v, expected at most %v", actual, maxWait)
+		}
+		return nil
+	})
 }
 
 func TestLastSlotIsUsedInTimeForASlowLink(t *testing.T) {
