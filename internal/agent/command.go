@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"tavora.example/fedledger/internal/agent/processtree"
 	"tavora.example/fedledger/internal/agent/trainerarchive"
@@ -31,6 +32,8 @@ type commandTrainer struct {
 	previous *processtree.Tree
 	// cleanup holds the call of removeFiles for that run.
 	cleanup sync.WaitGroup
+	// exitReserve is the time that the deadline leaves the command between its output and its exit.
+	exitReserve time.Duration
 
 	timerMutex sync.Mutex
 	timer      runTimer
@@ -89,7 +92,11 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 	if err := task.writeFiles(runDirectory); err != nil {
 		return nil, err
 	}
-	if err := trainer.runCommand(ctx, task, runDirectory); err != nil {
+	startedAt := time.Now()
+	task.deadline = task.deadline.Add(-min(trainer.exitReserve, max(0, task.deadline.Sub(startedAt)/2)))
+	err = trainer.runCommand(ctx, task, runDirectory)
+	trainer.updateExitReserve(filepath.Join(runDirectory, outputFileName), startedAt)
+	if err != nil {
 		return nil, err
 	}
 	trainer.accessTimer(func(timer *runTimer) { timer.finishRun(task.round, false) })
@@ -103,6 +110,16 @@ func (trainer *commandTrainer) train(ctx context.Context, task task) (trained []
 		return nil, err
 	}
 	return task.readTrainedFile(file, information.Size())
+}
+
+// updateExitReserve follows a run, also one that the round's end has interrupted. Only the exit shows that the output
+// is final, and a busy machine needs seconds to end an interpreter (journal/bug-slow-exit-costs-credit.md).
+func (trainer *commandTrainer) updateExitReserve(outputPath string, startedAt time.Time) {
+	const exitTimeFactor = 3
+	if information, err := os.Stat(outputPath); err == nil {
+		exitTime := min(time.Since(information.ModTime()), time.Since(startedAt))
+		trainer.exitReserve = max(exitTimeFactor*exitTime, trainer.exitReserve*3/4)
+	}
 }
 
 // writeFiles unpacks the archive for each run, so that no run changes the code of the next.
