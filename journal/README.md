@@ -27,6 +27,8 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [Restoring the checks of sealing and uploads](restored-upload-checks.md) | |
+| [How short a liar's hold can be](hold-of-a-liar.md) | |
 | [A test that hung, and a member's memory](suspicions-of-a-hang-and-of-memory.md) | |
 | [Do paused agents cost others their check-in?](trial-of-paused-agents.md) | |
 | [Contradictions in the manual](contradictions-in-the-manual.md) | |
@@ -238,6 +240,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A command that exits slowly lost its credit](bug-slow-exit-costs-credit.md) | |
 | [Open: a flooder cuts off a validator on 2 Mbit/s](bug-flooder-cuts-off-a-slow-validator.md) | |
 | [A repetition offered a task whose deadline had passed](bug-repetition-offered-a-task-without-time.md) | |
 | [An error of a signal handler could leave a trainer deadlocked](bug-handler-error-left-a-lock-held.md) | |
