@@ -25,6 +25,7 @@ Scripts are in `cmd/fedledger/testdata`. `TestProceduresOnALedgerWithStudies` ru
 `TestUpgradeAfterAHalt` and `TestRollingUpgrade` need earlier binaries, so `make test-upgrade` runs them.
 
 **What the runs corrected.** A first rewrite sent the reader to `governance show --study`, which does not exist, and a second to `study show default`, which is refused.
-The example of a quorum's loss now pauses each study for the backups. The halt's page says that the study of a stuck round stays paused afterwards. No procedure needed a change of the product.
+The example of a quorum's loss now pauses each study for the backups. The halt's page says that the study of a stuck round stays paused afterwards.
+The run of a lost model showed that [`doctor` missed it between the study's rounds](bug-doctor-misses-a-lost-model-between-rounds.md).
 
-**Cost.** The nine scripts run in parallel. Together on three cores of a busy machine, the longest took 112 s.
+**Cost.** The nine scripts run in parallel. Together on three cores of a busy machine, the longest took 156 s.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log"
 	"math/rand/v2"
 	"os"
@@ -53,6 +54,12 @@ func submitGarbage(ctx context.Context, round *workstation.Round) error {
 			layer[index] = half
 		}
 	}
-	_, err = update.Submit(ctx)
+	if _, err := update.Submit(ctx); err != nil {
+		return err
+	}
+	result, err := round.WaitForResult(ctx)
+	if err == nil && !result.IsPublished {
+		return errors.New("the round is not published, so it is not investigated")
+	}
 	return err
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"tavora.example/fedledger/internal/auditlog"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/core/statistics"
@@ -92,9 +94,31 @@ func (node *Node) GetStatus() *protocol.Status {
 	status.IsModelMissing = node.isInputMissing(state.StudyState.Model)
 	status.IsOptimizerStateMissing = state.StudyState.OptimizerState != wire.Digest{} &&
 		node.isInputMissing(state.StudyState.OptimizerState)
+	node.addOtherStudiesInputs(status)
 	status.IsShareKeyMissing = roles != nil && roles.custodian.ShareKey == nil
 	status.Rounds = node.recorder.ListRounds()
 	return status
+}
+
+// addOtherStudiesInputs names the studies outside the round whose next round would lack its model or optimizer state.
+func (node *Node) addOtherStudiesInputs(status *protocol.Status) {
+	manager := &node.roleManager
+	isMissing := func(digest wire.Digest) bool {
+		isPending := node.artifacts.IsWriting(digest) ||
+			manager.finishing != nil && slices.Contains(manager.finishingDigests, digest)
+		return digest != wire.Digest{} && !node.artifacts.Has(digest) && !isPending
+	}
+	for _, view := range node.state.Snapshot.ListStudies() {
+		if view.Membership.IsEnded || view.Membership.GetID() == node.state.Study.GetID() {
+			continue
+		}
+		if isMissing(view.Model) {
+			status.StudiesWithoutModel = append(status.StudiesWithoutModel, view.Membership.GetName())
+		}
+		if isMissing(view.OptimizerState) {
+			status.StudiesWithoutOptimizerState = append(status.StudiesWithoutOptimizerState, view.Membership.GetName())
+		}
+	}
 }
 
 // isInputMissing reports that the validator neither has nor is computing the round's input artifact with digest.

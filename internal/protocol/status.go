@@ -96,6 +96,9 @@ type Status struct {
 	IsModelMissing bool `json:"model_missing,omitempty"`
 	// IsOptimizerStateMissing is IsModelMissing for the server optimizer's state.
 	IsOptimizerStateMissing bool `json:"optimizer_state_missing,omitempty"`
+	// StudiesWithoutModel and StudiesWithoutOptimizerState state the same of the other studies that have not ended.
+	StudiesWithoutModel          []string `json:"studies_without_model,omitempty"`
+	StudiesWithoutOptimizerState []string `json:"studies_without_optimizer_state,omitempty"`
 	// IsShareKeyMissing reports that the validator cannot decrypt the shares of Round, as after a restore.
 	IsShareKeyMissing bool `json:"share_key_missing,omitempty"`
 	// FailingTasks is only for the operator, because its errors name local paths.

@@ -28,3 +28,26 @@ func TestFindingOfALostOptimizerStateNamesItsStudy(t *testing.T) {
 		}
 	}
 }
+
+// A study without its model backs off, so it has the round for only seconds of each hour.
+func TestLossInAStudyIsFoundDuringTheRoundOfAnother(t *testing.T) {
+	losing := probe{status: &protocol.Status{
+		IsReady: true, Study: "heart", StudiesWithoutModel: []string{"default", "lung"},
+		StudiesWithoutOptimizerState: []string{"liver"},
+	}}
+	ahead := probe{status: &protocol.Status{
+		IsReady: true, Study: "lung", IsModelMissing: true, StudiesWithoutOptimizerState: []string{"liver", "heart"},
+	}}
+	var details []string
+	for _, finding := range checkLostModel([]probe{losing, losing, losing, ahead}) {
+		details = append(details, finding.Detail)
+	}
+	expected := []string{
+		`3 ready validators lack the current model, and those of [""] have not supplied it`,
+		`none of the 4 ready validators has the current model of study "lung", so no round is published`,
+		`none of the 4 ready validators has the optimizer's state of study "liver", so no round is published`,
+	}
+	if !slices.Equal(details, expected) {
+		t.Errorf("the findings are %q, expected %q", details, expected)
+	}
+}

@@ -7,4 +7,4 @@ mv east/data larger-disk
 edit_file east/config.toml "s|^data_directory = .*|data_directory = '$PWD/larger-disk/data'|"
 start_validator east
 run_step 'validator status --wait' --directory east
-expect_output 'ok +stored data' fedledger doctor --directory east
+wait_until expect_output 'ok +stored data' fedledger doctor --directory east

@@ -95,6 +95,8 @@ list_digests() {
 # aggregates from which it could compute them. The directory kept-blobs has those of west.
 lose_artifacts() {
   local digest name aggregates
+  # A validator that has yet to finish the last round of lung would compute them again.
+  wait_for_credit default
   audit_log
   aggregates=$(grep '"study":1\b' log/entries.jsonl | grep -o -E '"aggregate_digest":"[0-9a-f]{64}' | cut -d '"' -f 4)
   stop_validators

@@ -7,8 +7,9 @@ lose_model() {
 }
 resume_without_model() {
   start_validators "$@"
-  apply_change resume --study lung
+  # The loss shows while the rounds are those of another study.
   read_study 'the current model'
+  apply_change resume --study lung
 }
 
 # Step 1.

@@ -1,6 +1,6 @@
 # "A round is stalled". Step 1: two hospitals are down.
 DIRECTORY=north
-run_step 'doctor --directory DIRECTORY'
+wait_until run_step 'doctor --directory DIRECTORY'
 for name in east west; do stop_process $name; done
 findings=$(expect_failure . run_step 'doctor --directory DIRECTORY')
 for name in east west; do expect_output "FAIL.*$name|warn.*$name" echo "$findings"; done
