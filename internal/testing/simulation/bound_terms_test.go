@@ -26,9 +26,9 @@ const (
 	maxHeadCount = (validatorCount - quorum) * (round.ChainsPerValidator + 1)
 )
 
-// boundTerms holds the terms G, L, Q, R, X and U of docs/guarantees.md.
+// boundTerms holds the terms G, L, Q, R, X, C and U of docs/guarantees.md.
 type boundTerms struct {
-	grace, ordering, quota, repair, exchange, unmasking time.Duration
+	grace, ordering, quota, repair, exchange, shareWait, unmasking time.Duration
 }
 
 func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
@@ -50,13 +50,14 @@ func computeBoundTerms(bytesPerSecond, headCount int) boundTerms {
 		quota:     computeTransferTime(faultLimit * (mempool.QuotaBodyBytes + mempool.StandbyQuotaBodyBytes)),
 		repair:    repairDelay + computeTransferTime(headCount*modelBytes+wastedShardCount*shardBytes),
 		exchange:  computeTransferTime(validatorCount*shardBytes + modelBytes),
+		shareWait: 200 * time.Millisecond,
 		unmasking: 2*time.Second + toDuration(maskCount*modelBytes/maskBytesPerSecond),
 	}
 }
 
 func (terms boundTerms) getCloseBound() time.Duration {
 	return terms.grace + 3*terms.ordering + terms.quota +
-		max(terms.repair+terms.exchange, terms.ordering+terms.unmasking)
+		max(terms.repair+terms.exchange, terms.shareWait+terms.ordering+terms.unmasking)
 }
 
 // addFloods gives the flood its sixteenth of each link, and each faulty validator the repairs that a source cannot

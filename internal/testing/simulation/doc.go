@@ -63,7 +63,7 @@
 //     s.
 //   - A firewalled workstation has finished: Its own validator proves the credit or its absence for every round.
 //   - A quorum of correct validators is connected, from 10 s after any fault of theirs: The round stays within the
-//     close bound, and each ordered step within its term.
+//     close bound, and each ordered step and the wait of the shares within its term.
 //   - A round ends that had such a quorum throughout: Each live workstation of each hospital in it is credited.
 //   - The end: Every honest validator serves the same checkpoint, the whole log and the retained artifacts, and has
 //     deleted the shares and shards of ended rounds. In a sweep, package audit accepts the log.

@@ -58,6 +58,7 @@ func (process *process) checkLog() {
 	if status.IsLightGateway {
 		return
 	}
+	process.recordClose(status.Round, status.Phase)
 	if process.checkedLogSize < status.LogSize {
 		log := logstore.New(process.disk)
 		for index := process.checkedLogSize; index < status.LogSize; index++ {

@@ -21,11 +21,18 @@ import (
 
 // This file checks the close bound and the credit that docs/guarantees.md promises, in every schedule.
 
+// shareWaitBound is the term C.
+const shareWaitBound = 200 * time.Millisecond
+
+type processTimes map[*process]time.Duration
+
 // roundTimes holds when each step of a round first happened at any validator, or 0.
 type roundTimes struct {
 	// admittedAt is when a workstation learned that its check-in is finalized.
 	admittedAt, sealedAt, closedAt time.Duration
 	sentPayloads                   []sentPayload
+	// closeTimes holds when each process executed the close.
+	closeTimes processTimes
 	// isOrdered holds the digest of each payload for whose block an honest validator has voted. For a check-in
 	// certificate it also holds that of the signature, which identifies its reference.
 	isOrdered map[wire.Digest]bool
@@ -217,6 +224,46 @@ func (process *process) recordSubmission(payload *protocol.Payload) {
 	if !slices.ContainsFunc(round.sentPayloads, isSame) {
 		sent := sentPayload{process, payload.Kind, digest, process.world.Elapsed}
 		round.sentPayloads = append(round.sentPayloads, sent)
+		if payload.Kind == protocol.PayloadRecovery {
+			process.checkShareWait(round)
+		}
+	}
+}
+
+func (process *process) recordClose(roundNumber uint64, phase protocol.Phase) {
+	if phase != protocol.PhaseRecovery {
+		return
+	}
+	round := process.world.history.rounds[roundNumber-1]
+	if round.closeTimes == nil {
+		round.closeTimes = processTimes{}
+	}
+	if _, isRecorded := round.closeTimes[process]; !isRecorded {
+		round.closeTimes[process] = process.world.Elapsed
+	}
+}
+
+// checkShareWait checks the term C on its own, because the sums of bounds leave it out. It counts from when the sender
+// and a quorum of validators without a fault since the roster have executed the close.
+func (process *process) checkShareWait(round *roundHistory) {
+	world := process.world
+	var times []time.Duration
+	for other, closedAt := range round.closeTimes {
+		if other.getHealthyTime() <= round.sealedAt {
+			times = append(times, closedAt)
+		}
+	}
+	quorum := identity.GetQuorum(round.hospitalCount)
+	if len(times) < quorum || process.getHealthyTime() > round.sealedAt || world.getQuorumTime() > round.sealedAt {
+		return
+	}
+	slices.Sort(times)
+	world.count("waits of shares")
+	// The record's sync and the heartbeat that states it each take up to maxLatency.
+	limit := 2 * (world.schedule.MaxLatency + world.schedule.MaxJobDuration + world.harmlessSlowdown)
+	if wait := world.Elapsed - max(times[quorum-1], round.closeTimes[process]); wait > max(limit, shareWaitBound) {
+		world.fail("validator %d sends its shares of round %d %v after a quorum's close, expected at most %v",
+			process.index, round.opening.Round, wait, max(limit, shareWaitBound))
 	}
 }
 
