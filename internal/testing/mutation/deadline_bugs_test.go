@@ -92,6 +92,10 @@ var deadlineBugs = []bug{{
 	original: " && state.CanEndForChange():", replacement: ":",
 	detectors: []string{"node/deadline.TestIdleTimeoutDoesNotShortenARoundWithACheckIn"},
 }, {
+	name: "one notice fails a round that advances", file: "node/heartbeat.go",
+	original: " || roles.timer.IsRecoveryAdvancing()", replacement: "",
+	detectors: []string{"node/deadline.TestOneFailureNoticeDoesNotFailARoundDuringASlowRepair"},
+}, {
 	name: "timeout alone fails a round", file: "node/deadline/failure.go",
 	original: "(recovery.HasEvidenceOfLoss() ||", replacement: "(true ||",
 	detectors: []string{"node/deadline.TestSlowLinksDoNotFailARound"},

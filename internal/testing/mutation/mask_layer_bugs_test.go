@@ -17,6 +17,10 @@ var maskLayerBugs = []bug{{
 	replacement: "escrow.MaskKey, escrow.SecondMaskKey}",
 	detectors:   []string{"testing/privacy.TestOneOpenedLayerExposesNoUpdate"},
 }, {
+	name: "layers: a restart lets the source of garbage escape", file: "round/investigations.go",
+	original: "trigger == auditlog.TriggerSampled && ", replacement: "",
+	detectors: []string{"node/investigator.TestSourceIsNamedAlthoughTheHolderOfANeededShareRestarts"},
+}, {
 	name: "layers: each validator selects its own layer", file: "node/investigator/investigator.go",
 	original: "body := wire.Encode(custody.ReleaseLayer(investigator.Store, current.Subject))",
 	replacement: "own := *current.Subject; own.Layer = int(investigator.Self) % 2; " +
