@@ -240,6 +240,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [The checkers' bounds had grown with the product's](bug-loosened-bounds-of-the-checkers.md) | |
 | [`doctor` missed a study's lost model between its rounds](bug-doctor-misses-a-lost-model-between-rounds.md) | |
 | [A command that exits slowly lost its credit](bug-slow-exit-costs-credit.md) | |
 | [Open: a flooder cuts off a validator on 2 Mbit/s](bug-flooder-cuts-off-a-slow-validator.md) | |
