@@ -24,6 +24,9 @@ Scripts are in `cmd/fedledger/testdata`. `TestProceduresOnALedgerWithStudies` ru
 
 `TestUpgradeAfterAHalt` and `TestRollingUpgrade` need earlier binaries, so `make test-upgrade` runs them.
 
+The clock's procedure ran once outside the tests, with two studies and three of four validators ahead by 3 s, 20 s and 15 minutes.
+`doctor` warned at the first and failed at the others. After the correction it passed, the agreed time followed, and the log verified.
+
 **What the runs corrected.** A first rewrite sent the reader to `governance show --study`, which does not exist, and a second to `study show default`, which is refused.
 The example of a quorum's loss now pauses each study for the backups. The halt's page says that the study of a stuck round stays paused afterwards.
 The run of a lost model showed that [`doctor` missed it between the study's rounds](bug-doctor-misses-a-lost-model-between-rounds.md).
