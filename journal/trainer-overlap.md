@@ -19,7 +19,7 @@ With one slot, either that round is lost or the long run never starts.
 
 ## The rule
 
-With `allow_trainer_overlap`, a task with a training time waits until its due time is one turn away, or the duration of its last run if that is longer. A task without one waits a quarter of `check_in_timeout` or `submit_timeout`, whichever is shorter.
+With `allow_trainer_overlap`, a task with a training time waits until its due time is one turn away, or the duration of its last run if that is longer. If that run took under half a turn, twice its duration suffices: a model's trial found that the first rule started a run of 2 s beside one of 21 s, although both fit into 30 s (`agent.TestRunsThatFitOneAfterTheOtherDoNotOverlap`). A task without one waits a quarter of `check_in_timeout` or `submit_timeout`, whichever is shorter.
 It then starts without a slot, and the log says so. No state of another study's trainer can therefore cost a round. Runs that fit one after the other still take turns.
 
 A new `config.toml` has the key. One without it keeps the strict limit, on which its user may rely.

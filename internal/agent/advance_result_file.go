@@ -41,7 +41,6 @@ func (agent *agent) loadAdvanceResult() {
 		agent.storedResult, _, err = decodeHeldUpdate(content, agent.heldKey)
 	}
 	if err == nil {
-		agent.trainer.restoreResult(agent.storedResult.Round, agent.storedResult.trained)
 		return
 	}
 	if !errors.Is(err, fs.ErrNotExist) {

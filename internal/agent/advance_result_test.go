@@ -45,13 +45,39 @@ func TestResultThatWasTrainedInAdvanceOutlastsARestart(t *testing.T) {
 		}
 		cluster.startStudyAgent(0, Options{Study: "lung"})
 		client := cluster.connectTrainer(0, "lung")
-		time.Sleep(time.Second)
 		client.requireOutcome(t, number, encodeModel("", 2, 2), workstation.OutcomeRefused)
 		client.requireOutcome(t, number, update, workstation.OutcomeFinalized)
 		if _, err := os.Stat(path); err == nil {
 			t.Errorf("%s outlasts the credit", path)
 		}
 	})
+}
+
+// With one study, the round opens at once, so the agent checks in long before the others have trained.
+func TestRestartAfterAnEarlyCheckInKeepsTheCredit(t *testing.T) {
+	for name, downtime := range map[string]time.Duration{"before the roster": 0, "after the roster": 16 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				cluster := newStudyCluster(t)
+				settings := map[string]string{"training_time": "30s", "submit_timeout": "10s"}
+				cluster.createStudy(membership.Plan{Name: "lung"}, settings, nil, 0, 1, 2, 3)
+				for index := 1; index < hospitalCount; index++ {
+					cluster.startStudyAgent(index, Options{Study: "lung"})
+					cluster.startStudyTrainer(index, "lung", func() { time.Sleep(20 * time.Second) })
+				}
+				_, stop := cluster.startStudyAgent(0, Options{Study: "lung"})
+				cluster.startStudyTrainer(0, "lung", func() {})
+				cluster.waitForCredits(0, "lung", 1)
+				time.Sleep(5 * time.Second)
+				stop()
+				time.Sleep(downtime)
+				cluster.startStudyAgent(0, Options{Study: "lung"})
+				if result := cluster.waitForCredits(0, "lung", 2)[1].Result; result != nil && result.DropoutCount > 0 {
+					t.Errorf("the result is %+v, expected no dropout", result)
+				}
+			})
+		})
+	}
 }
 
 func TestStoredResultOfAWithdrawnTaskIsDiscarded(t *testing.T) {

@@ -26,6 +26,8 @@ type advanceRun struct {
 	err     error
 	// hasStartedTrainer is false if err precedes the run.
 	hasStartedTrainer bool
+	// isRestored reports that trained is from an earlier process, and so is set from the start.
+	isRestored bool
 	// use is that of the round in progress, or nil between rounds.
 	use *resultUse
 	// storage holds the write of the result.
@@ -34,6 +36,8 @@ type advanceRun struct {
 
 // errAgentStopped ends a run whose result the next process may use.
 var errAgentStopped = errors.New("the agent has stopped")
+
+func (agent *agent) hasRestoredResult() bool { return agent.advance != nil && agent.advance.isRestored }
 
 // isPostponed reports a round that ended before its roster, so that its task may still be the study's.
 func isPostponed(result *workstation.Result) bool { return round.HasEndedForChange(result.AbortReason) }
@@ -87,6 +91,7 @@ func (agent *agent) updateAdvanceRun(ctx context.Context, task *workstation.Task
 		agent.logger.Info("continuing with the result that was trained before the restart", "task", stored.Round)
 		agent.storedResult = nil
 		run.trained = stored.trained
+		run.isRestored = true
 		go func() {
 			defer close(run.done)
 			_, _ = task.GetModel(ctx) // Masking needs it, and repeats a download that fails.

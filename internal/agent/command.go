@@ -53,8 +53,6 @@ func (*commandTrainer) reportOutcome(resultUse)                          {}
 func (trainer *commandTrainer) waitUntilIdle()                           { trainer.cleanup.Wait() }
 func (trainer *commandTrainer) close()                                   { trainer.cleanup.Wait() }
 
-func (*commandTrainer) restoreResult(uint64, []byte) {}
-
 func (trainer *commandTrainer) accessTimer(access func(*runTimer)) {
 	trainer.timerMutex.Lock()
 	defer trainer.timerMutex.Unlock()

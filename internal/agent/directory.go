@@ -30,7 +30,7 @@ const configVersion = 1
 //	tasks.json         the failing background tasks; usually absent
 //	conflict.json      evidence that the ledger has lost a receipt; usually absent
 //	held-update        encrypted: an update whose round may be repeated
-//	held-update-check-in  encrypted: the secrets with which a repetition masks that update
+//	held-update-check-in  encrypted: the secrets with which a round masks that update, or advance-result
 //	advance-result     encrypted: a result that waits for its round
 //	first-run.json     the start of the latest run, until a socket trainer with a training time has a credit
 //	rounds/ROUND.json  a Record, with the receipt; old ones are the lines of rounds/archive.jsonl

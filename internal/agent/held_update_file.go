@@ -119,7 +119,9 @@ func (directory Directory) removeUnservedUpdates(served []Options, key heldUpdat
 		if state == stateEnded {
 			err = errors.Join(err, study.removeAdvanceResult())
 		}
-		if state == stateEnded || !unserved.mayNeedStoredUpdate() {
+		_, resultErr := os.Stat(study.getAdvanceResultPath())
+		isCheckInNeeded := resultErr == nil && unserved.stored == nil
+		if state == stateEnded || !unserved.mayNeedStoredUpdate() && !isCheckInNeeded {
 			err = errors.Join(err, study.removeHeldUpdate())
 		}
 		if exchangeErr := study.removeExchangeFiles(); !errors.Is(exchangeErr, fs.ErrNotExist) {

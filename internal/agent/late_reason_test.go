@@ -16,7 +16,6 @@ type roundEndTrainer struct{ hasSeenRoster atomic.Bool }
 func (*roundEndTrainer) waitUntilAvailable(context.Context) (bool, error) { return false, nil }
 func (*roundEndTrainer) waitUntilIdle()                                   {}
 func (*roundEndTrainer) reportOutcome(resultUse)                          {}
-func (*roundEndTrainer) restoreResult(uint64, []byte)                     {}
 func (*roundEndTrainer) accessTimer(func(*runTimer))                      {}
 func (*roundEndTrainer) close()                                           {}
 

@@ -262,7 +262,7 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 	checkedIn := make(chan struct{})
 	startCheckIn := func() {
 		work.checkedInCount = cmp.Or(work.restoredCount, min(work.getSampleCount(), work.round.GetMaxSampleCount()))
-		if work.held != nil && work.restoredCount == 0 {
+		if work.restoredCount == 0 {
 			work.storeHeldCheckIn()
 		}
 		if err := work.Directory.saveRecord(work.record); err != nil {

@@ -105,10 +105,11 @@ func (agent *agent) serveStudy(ctx context.Context) (err error) {
 		}
 		defer release()
 	}
+	agent.loadAdvanceResult() // A trainer may repeat its update as soon as the socket exists.
 	if len(agent.Command) > 0 {
 		agent.trainer, err = newCommandTrainer(agent.Options)
 	} else {
-		agent.trainer, err = newSocketTrainer(agent.Directory, agent.listen)
+		agent.trainer, err = newSocketTrainer(agent.Directory, agent.listen, agent.storedResult)
 		agent.logger.Info("serving a trainer", "socket", agent.Directory.GetSocketPath())
 	}
 	if err != nil {
@@ -117,7 +118,6 @@ func (agent *agent) serveStudy(ctx context.Context) (err error) {
 	defer agent.trainer.close()
 	defer agent.slots.withdraw(agent.Study)
 	agent.loadHeldUpdate()
-	agent.loadAdvanceResult()
 	if err := agent.runRounds(ctx); ctx.Err() == nil {
 		return agent.Directory.saveConflict(err)
 	}

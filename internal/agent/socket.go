@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"net/http"
 	"os"
@@ -74,7 +75,10 @@ func listenOnSocket(path string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newSocketTrainer(directory Directory, listen func(Directory) net.Listener) (*socketTrainer, error) {
+// newSocketTrainer takes the result that an earlier process has accepted, or nil. reportOutcome must follow for that.
+func newSocketTrainer(
+	directory Directory, listen func(Directory) net.Listener, stored *heldUpdate,
+) (*socketTrainer, error) {
 	var listener net.Listener
 	if listen != nil {
 		listener = listen(directory)
@@ -88,6 +92,10 @@ func newSocketTrainer(directory Directory, listen func(Directory) net.Listener) 
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	trainer := &socketTrainer{directory: directory, cancel: cancel, changed: make(chan struct{})}
+	if stored != nil {
+		updateHash := maphash.Bytes(updateSeed, stored.trained)
+		trainer.addOffer(&offerState{number: stored.Round, hasUpdate: true, updateHash: updateHash})
+	}
 	trainer.server = &http.Server{
 		Handler: trainer.newHandler(), BaseContext: func(net.Listener) context.Context { return ctx },
 	}

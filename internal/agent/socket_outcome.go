@@ -34,11 +34,6 @@ func (trainer *socketTrainer) addOffer(added *offerState) {
 	trainer.offers = append(trainer.offers[max(0, len(trainer.offers)+1-maxOfferCount):], added)
 }
 
-func (trainer *socketTrainer) restoreResult(number uint64, trained []byte) {
-	restored := &offerState{number: number, hasUpdate: true, updateHash: maphash.Bytes(updateSeed, trained)}
-	trainer.changeState(func() { trainer.addOffer(restored) })
-}
-
 // findOffer needs the mutex. It returns the latest offer of the task with number, or nil.
 func (trainer *socketTrainer) findOffer(number uint64) *offerState {
 	for _, offered := range slices.Backward(trainer.offers) {

@@ -20,7 +20,7 @@ func (agent *agent) resumeRound(ctx context.Context, record *Record) error {
 		round, err = agent.waitForNextRound(ctx, task, record.Round)
 	}
 	if round != nil && round.GetNumber() == record.Round {
-		if agent.interruptedRound != 0 && (round.WasCheckInOpen() || agent.held != nil) {
+		if agent.interruptedRound != 0 && (round.WasCheckInOpen() || agent.held != nil || agent.hasRestoredResult()) {
 			agent.interruptedRound = 0
 			return agent.runRound(ctx, round, record)
 		}

@@ -49,8 +49,6 @@ type trainer interface {
 	waitUntilIdle()
 	// reportOutcome follows the saved outcome of a task, or its withdrawal. Only the first call after train counts.
 	reportOutcome(use resultUse)
-	// restoreResult takes what an earlier process has accepted for the task with number. reportOutcome follows.
-	restoreResult(number uint64, trained []byte)
 	// accessTimer may be called during train.
 	accessTimer(access func(*runTimer))
 	close()

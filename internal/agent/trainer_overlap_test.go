@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +75,27 @@ func TestRunOfAnotherStudyCostsARoundOnlyWithoutOverlap(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunsThatFitOneAfterTheOtherDoNotOverlap(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		cluster := startSharedWorkstation(t, "30s", "30s", true)
+		var runningCount, overlapCount atomic.Int32
+		startTrainer := func(study string, duration time.Duration) {
+			cluster.startStudyTrainer(0, study, func() {
+				overlapCount.Add(runningCount.Add(1) - 1)
+				time.Sleep(duration)
+				runningCount.Add(-1)
+			})
+			cluster.waitForCredits(0, study, 1)
+		}
+		startTrainer("heart", 2*time.Second)
+		startTrainer("lung", 21*time.Second)
+		cluster.waitForCredits(0, "lung", 3)
+		if actual := overlapCount.Load(); actual > 0 {
+			t.Errorf("%d runs have overlapped, expected 0", actual)
+		}
+	})
 }
 
 // The trainer of lung fetches its task and exits. It has never waited for the task's end, so the agent cannot notice.

@@ -130,9 +130,12 @@ type slotRequest struct {
 func (request *slotRequest) acquire(ctx context.Context) (deadline time.Time, release func(), err error) {
 	slots, source := request.slots, request.source
 	turn, _ := slots.computeTurn(source)
+	neededTime := turn
+	if duration := request.runDuration; duration > 0 {
+		neededTime = max(duration, min(turn, 2*duration))
+	}
 	// Check-in outlasts the due time. A part of it lets the previous turn end, and the rest covers a slower run.
-	allowance := min(source.GetCheckInTimeout(), turn) / 4
-	latestStart := request.dueAt.Add(allowance - max(turn, request.runDuration))
+	latestStart := request.dueAt.Add(min(source.GetCheckInTimeout(), neededTime)/4 - neededTime)
 	release, _, err = slots.acquire(ctx, request.logger, latestStart)
 	deadline = request.dueAt
 	if turn, isShared := slots.computeTurn(source); isShared && turn < time.Until(deadline) {
