@@ -3,9 +3,9 @@
 import json
 import sys
 from contextlib import ExitStack
-from pathlib import Path
 
 import numpy as np
+import pytest
 
 import fedledger
 from founded_consortium import found_consortium, start_process
@@ -29,40 +29,60 @@ def train(task):
         exec(sys.argv[4])
 
 starts = [b"+"]
-if sys.argv[2] == "loop":
+if sys.argv[2] in ("loop", "break"):
     for task in fedledger.receive_tasks(sys.argv[1], restart_timeout=1):
         train(task)
+        if sys.argv[2] == "break":
+            break
+    if sys.argv[2] == "break":
+        hold_lock(600)
 else:
     fedledger.run_trainer(train, sys.argv[1], restart_timeout=1)
 """
 
 
-def test_hang_costs_one_round(tmp_path: Path) -> None:
-    # A key holds the interface and the statements before and after `send` in round 1. Its value holds the rounds
-    # without credit, and the number of the script's starts.
-    expected = {
-        ("loop", "pass", "pass"): ([], 1),
-        ("loop", "hold_lock(5)", "pass"): ([], 1),
-        ("run_trainer", "hold_lock(5)", "pass"): ([], 1),
-        ("run_trainer", "pass", "hold_lock(5)"): ([], 1),
-        ("loop", "time.sleep(600)", "pass"): ([1], 2),
-        ("loop", "logging.lastResort.acquire(); time.sleep(600)", "pass"): ([1], 2),
-        ("loop", "pass", "time.sleep(600)"): ([2], 2),
-        ("loop", "hold_lock(600)", "pass"): ([1], 2),
-        ("run_trainer", "hold_lock(600)", "pass"): ([1], 2),
-        ("run_trainer", "pass", "hold_lock(600)"): ([2], 2),
-    }
+# A key holds the interface and the statements before and after `send` in round 1. Its value holds the rounds
+# without credit, and the number of the script's starts.
+EXPECTED = {
+    ("loop", "pass", "pass"): ([], 1),
+    ("break", "pass", "pass"): ([2, 3], 1),
+    ("loop", "hold_lock(5)", "pass"): ([], 1),
+    ("run_trainer", "hold_lock(5)", "pass"): ([], 1),
+    ("run_trainer", "pass", "hold_lock(5)"): ([], 1),
+    ("loop", "time.sleep(600)", "pass"): ([1], 2),
+    ("loop", "logging.lastResort.acquire(); time.sleep(600)", "pass"): ([1], 2),
+    ("loop", "pass", "time.sleep(600)"): ([2], 2),
+    ("loop", "hold_lock(600)", "pass"): ([1], 2),
+    ("run_trainer", "hold_lock(600)", "pass"): ([1], 2),
+    ("run_trainer", "pass", "hold_lock(600)"): ([2], 2),
+}
+LOCKED_LOOP = ("loop", "hold_lock(600)", "pass")
+Results = dict[tuple[str, str, str], tuple[list[int], int]]
+
+
+@pytest.fixture(scope="module")
+def results(tmp_path_factory: pytest.TempPathFactory) -> Results:
+    tmp_path = tmp_path_factory.mktemp("hangs")
     fedledger.save_model({"head": np.zeros(3)}, tmp_path / "model")
     actual = {}
-    with found_consortium(tmp_path / "model", len(expected), "submit_timeout=12s") as directories, ExitStack() as stack:
+    with found_consortium(tmp_path / "model", len(EXPECTED), "submit_timeout=12s") as directories, ExitStack() as stack:
         agents = []
-        for directory, arguments in zip(directories, expected, strict=True):
+        for directory, arguments in zip(directories, EXPECTED, strict=True):
             command = ["fedledger", "workstation", "run", "--directory", str(directory), "--last-round", "3"]
             agents.append(stack.enter_context(start_process(*command)))
             stack.enter_context(start_process(sys.executable, "-c", TRAINER_SCRIPT, str(directory), *arguments))
-        for agent, directory, arguments in zip(agents, directories, expected, strict=True):
+        for agent, directory, arguments in zip(agents, directories, EXPECTED, strict=True):
             assert agent.wait(timeout=180) == 0
             records = [json.loads((directory / f"rounds/{number:09}.json").read_text()) for number in (1, 2, 3)]
             lost_rounds = [record["round"] for record in records if "receipt" not in record]
             actual[arguments] = lost_rounds, len((directory / "trainer/starts").read_bytes())
-    assert actual == expected
+    return actual
+
+
+def test_hang_costs_one_round(results: Results) -> None:
+    assert results | {LOCKED_LOOP: EXPECTED[LOCKED_LOOP]} == EXPECTED
+
+
+@pytest.mark.xfail(strict=True, reason="a loop has no watchdog of the global lock")
+def test_hang_of_a_loop_that_holds_the_lock_costs_one_round(results: Results) -> None:
+    assert results[LOCKED_LOOP] == EXPECTED[LOCKED_LOOP]

@@ -1,5 +1,6 @@
 """`run_trainer` lets the work after `Task.send` finish, although the agent has gone."""
 
+import os
 import threading
 import time
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import fedledger
-from fedledger import _runner
+from fedledger import _runner, _transport
 from fedledger._transport import StudyEndedError
 
 
@@ -41,3 +42,23 @@ def test_work_after_a_late_outcome_is_not_interrupted(
     monkeypatch.setattr(_runner, "wait_for_round_end", lambda *_: is_submitted.wait())
     fedledger.run_trainer(train, tmp_path, restart_timeout=None)
     assert saved_outcomes == ["finalized"]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_loop_is_restarted_after_send_only_for_a_missed_task(
+    is_late: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """No agent listens after the task's end, so no later task has ended."""
+    task = fedledger.Task(1, time.time(), 0, {}, lambda _: fedledger.Outcome("late"))
+    is_sent = threading.Event()
+    restarted = threading.Event()
+    monkeypatch.setattr(_transport, "fetch_task", lambda *_: (task, False))
+    monkeypatch.setattr(_runner, "wait_for_round_end", lambda *_: is_late or is_sent.wait())
+    monkeypatch.setattr(_runner, "restart_process", restarted.set)
+    monkeypatch.setattr(os, "environ", os.environ.copy())
+    for received in fedledger.receive_tasks(tmp_path, restart_timeout=0.2):
+        time.sleep(0.1)
+        received.send({}, sample_count=1)
+        is_sent.set()
+        assert not restarted.wait(1)
+        break

@@ -21,16 +21,18 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from fedledger._latch import Latch
-from fedledger._restart import find_restart_command
-
-IS_SUPPORTED = sys.platform == "linux" and platform.machine() in ("x86_64", "aarch64") and sys.maxsize > 2**32
-IS_SUPPORTED = IS_SUPPORTED and platform.libc_ver()[0] == "glibc"
+from fedledger._restart import REASON_VARIABLE, find_restart_command
 
 _RENEWAL_INTERVAL_SECONDS = 1
 _STALL_TIMEOUT_SECONDS = 2
 # The dynamic linker saves all vector registers on the stack, and so does the delivery of a signal.
 _STACK_BYTES = 128 << 10
 _MAX_POLL_MILLISECONDS = 2**31 - 1
+
+
+def is_watchdog_supported() -> bool:
+    is_known_platform = sys.platform == "linux" and platform.machine() in ("x86_64", "aarch64") and sys.maxsize > 2**32
+    return is_known_platform and platform.libc_ver()[0] == "glibc"
 
 
 class _Context(ctypes.Structure):
@@ -118,14 +120,15 @@ class _Chain:
 class LockWatchdog:
     """Watches one run. Only its own thread handles chains, because a signal handler may raise in the main one."""
 
-    def __init__(self, socket_path: Path, timeout: float, finished: Latch, variables: dict[str, str]) -> None:
+    def __init__(self, socket_path: Path, timeout: float, finished: Latch) -> None:
         self._socket_path = socket_path
         self._timeout = timeout
         self._finished = finished
         arguments, environment = find_restart_command()
-        environment |= variables
+        environment[REASON_VARIABLE] = "the trainer hangs while it holds Python's global lock"
         self._command = _encode_strings(arguments), _encode_strings(list(map("=".join, environment.items())))
         self._requests: queue.SimpleQueue[tuple[str, float, Latch]] = queue.SimpleQueue()
+        self._trainer_thread = ctypes.CDLL(None).pthread_self()
         self._thread = threading.Thread(target=self._keep_renewing, daemon=True)
         self._thread.start()
 
@@ -136,7 +139,8 @@ class LockWatchdog:
         """
         applied = Latch()
         self._requests.put((target, not_before, applied))
-        applied.wait(_RENEWAL_INTERVAL_SECONDS)
+        if self._thread.is_alive():
+            applied.wait(_RENEWAL_INTERVAL_SECONDS)
 
     def stop(self) -> None:
         self._finished.set()
@@ -144,6 +148,10 @@ class LockWatchdog:
         self._thread.join(_RENEWAL_INTERVAL_SECONDS)
 
     def _keep_renewing(self) -> None:
+        # With green threads, as those of gevent, a chain would block the trainer's own.
+        if ctypes.CDLL(None).pthread_self() == self._trainer_thread:
+            self._requests.get()[-1].set()
+            return
         _RUNNING_WATCHDOGS.add(self)
         chain = None
         target, not_before, applied = "", 0.0, Latch()

@@ -51,14 +51,14 @@ def receive_tasks(
         if restart_timeout is not None and _can_restart() and not task._is_last:
             # A first run may fill a cache in memory, so that it would be late again after each restart.
             timeout = restart_timeout * 2**restart_count
-        run = _Run(task, task._is_last, socket_path, timeout, is_interruptible=False)
+        run = _Run(task, task._is_last, socket_path, timeout, is_interruptible=False, is_running=statement.is_running)
         run.restart_environment[_RESTART_COUNT_VARIABLE] = str(restart_count + 1)
         try:
             run.start_watching()
             threading.Thread(target=_finish_after_statement, args=(statement, run.finished), daemon=True).start()
             yield task
         finally:
-            run.finished.set()
+            run.stop_watching()
         restart_count = 0
 
 

@@ -18,6 +18,8 @@ from pathlib import Path
 from typing import Any
 
 _INHERITED_VARIABLE = "FEDLEDGER_INHERITED_PROCESSES"
+REASON_VARIABLE = "FEDLEDGER_RESTART_REASON"
+"""The cause of a restart that the previous image could not log."""
 _PR_SET_CHILD_SUBREAPER = 36
 _TERMINATION_TIMEOUT_SECONDS = 1
 # A process that hangs in a driver outlasts SIGKILL, and must not prevent the restart.
@@ -59,6 +61,9 @@ if __name__ == "__main__":
     signal.signal(signal.SIGALRM, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
     os.chdir(sys.argv.pop(1))
+    if REASON_VARIABLE in os.environ:
+        with suppress(OSError):
+            os.write(2, f"{os.environ.pop(REASON_VARIABLE)}; restarting\n".encode())
 
 _IMPORT_DIRECTORY = Path.cwd()
 _INHERITED_CHILDREN = _list_inherited_children()

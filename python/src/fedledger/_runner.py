@@ -15,7 +15,7 @@ from pathlib import Path
 from types import FrameType
 
 from fedledger._latch import Latch
-from fedledger._lock_watchdog import IS_SUPPORTED, LockWatchdog
+from fedledger._lock_watchdog import LockWatchdog, is_watchdog_supported
 from fedledger._restart import has_command_line, restart_process
 from fedledger._signals import StopSignals, watch_stop_signals
 from fedledger._task import Outcome, Task
@@ -26,11 +26,10 @@ from fedledger._transport import (
     StudyEndedError,
     fetch_task,
     find_socket_path,
-    has_study_ended,
     is_worker_starting,
     receive_tasks,
     report_failure,
-    wait_for_missed_task,
+    wait_for_answer,
     wait_for_round_end,
 )
 from fedledger._worker import TRAINER_CHANNEL
@@ -174,6 +173,8 @@ class _Run:
     restart_timeout: float | None
     is_interruptible: bool = True
     """False for the body of a loop, which no exception can leave without ending the loop."""
+    is_running: Callable[[], bool] = field(default=lambda: True)
+    """The last check before a restart."""
     restart_environment: dict[str, str] = field(default_factory=dict)
     watchdog: LockWatchdog | None = None
     sender: "_Sender" = field(init=False, repr=False)
@@ -189,19 +190,24 @@ class _Run:
             self.start_watching()
             train(self.task)
         finally:
-            self.finished.set()
+            self.stop_watching()
             signal.signal(signal.SIGURG, self.previous_handler)
+
+    def stop_watching(self) -> None:
+        """Also wait for the watchdog, because the next call may hold the global lock for long."""
+        self.finished.set()
+        if self.watchdog is not None:
+            self.watchdog.stop()
 
     def start_watching(self) -> None:
         """Start the threads, which end once `finished` is set."""
         task = self.task
         available_seconds = task.deadline - time.time()
-        if self.restart_timeout is not None and IS_SUPPORTED and has_command_line():
-            self.watchdog = LockWatchdog(
-                self.socket_path, self.restart_timeout, self.finished, self.restart_environment
-            )
-            earliest_end = 0 if self.is_interruptible else task.deadline
-            self.watchdog.set_request(ROUND_END_TARGET.format(task.round_number), earliest_end)
+        # Only a call has an end at which the watchdog is sure to stop. A script can leave a loop unnoticed.
+        is_watched = self.is_interruptible and has_command_line() and is_watchdog_supported()
+        if is_watched and self.restart_timeout is not None:
+            self.watchdog = LockWatchdog(self.socket_path, self.restart_timeout, self.finished)
+            self.watchdog.set_request(ROUND_END_TARGET.format(task.round_number))
         # The task must not refer to this object, or only the garbage collector would free its model.
         next_target = "" if self.is_last else MISSED_TASK_TARGET.format(task.round_number)
         self.sender = task._send_file = _Sender(task._send_file, self.watchdog, next_target, available_seconds)
@@ -218,19 +224,33 @@ class _Run:
     def _watch_round(self) -> None:
         available_seconds = self.task.deadline - time.time()
         wait_for_round_end(self.socket_path, self.task.round_number)
-        if self.task._is_sent:
-            # Work after send, such as a checkpoint, gets at least the time of a run, even if the next round aborts.
-            while self.sender.is_sending and not self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
-                pass
-            if self.is_last or self.finished.wait(available_seconds):
-                return
-            wait_for_missed_task(self.socket_path, self.task.round_number)
-        elif not self.is_interruptible and self.finished.wait(self.task.deadline - time.time()):
-            return  # The task may have been withdrawn from a punctual loop.
-        if (self.task._is_sent or not self.is_interruptible) and has_study_ended(self.socket_path):
-            if self.watchdog is not None:
-                self.watchdog.set_request("")
-            return
+        is_overdue = not self.task._is_sent and (self.is_interruptible or self._is_loop_overdue())
+        if is_overdue or (self.task._is_sent and self._has_missed_next_task(available_seconds)):
+            self._end_run()
+        elif self.watchdog is not None:
+            self.watchdog.set_request("")
+
+    def _is_loop_overdue(self) -> bool:
+        """Wait for the deadline, the agent's word that the task has ended, and `restart_timeout` without `send`."""
+        # The task may have been withdrawn from a punctual loop, and a restarted agent may still take its update.
+        if self.restart_timeout is None or self.finished.wait(self.task.deadline - time.time()):
+            return False
+        target = ROUND_END_TARGET.format(self.task.round_number)
+        has_ended = wait_for_answer(self.socket_path, target, lambda: self.finished.is_set() or self.task._is_sent)
+        return has_ended and not self.finished.wait(self.restart_timeout) and not self.task._is_sent
+
+    def _has_missed_next_task(self, available_seconds: float) -> bool:
+        # Work after send, such as a checkpoint, gets at least the time of a run, even if the next round aborts.
+        while self.sender.is_sending and not self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
+            pass
+        if self.is_last or self.finished.wait(available_seconds):
+            return False
+        target = MISSED_TASK_TARGET.format(self.task.round_number)
+        return wait_for_answer(self.socket_path, target, self.finished.is_set)
+
+    def _end_run(self) -> None:
+        # An overdue loop has already had its restart_timeout.
+        timeout = self.restart_timeout if self.is_interruptible or self.task._is_sent else 0
         self.is_interruption_pending = self.is_interruptible
         started_at = time.monotonic()
         while not self.finished.is_set():
@@ -238,12 +258,14 @@ class _Run:
                 signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGURG)
             if self.finished.wait(_SIGNAL_INTERVAL_SECONDS):
                 return
-            if self.restart_timeout is not None and time.monotonic() - started_at >= self.restart_timeout:
+            if timeout is not None and time.monotonic() - started_at >= timeout:
                 # The main thread may hang while it holds a lock of the log.
                 message = f"the training of round {self.task.round_number} cannot be interrupted; restarting"
                 logger_thread = threading.Thread(target=_LOGGER.error, args=(message,), daemon=True)
                 logger_thread.start()
                 logger_thread.join(_LOG_TIMEOUT_SECONDS)
+                if not self.is_running():
+                    return
                 os.environ.update(self.restart_environment)
                 restart_process()
 

@@ -101,10 +101,14 @@ def wait_for_round_end(socket_path: Path, round_number: int) -> None:
         _send_request(_connect(socket_path), "GET", ROUND_END_TARGET.format(round_number))
 
 
-def wait_for_missed_task(socket_path: Path, after_round: int) -> None:
-    """Wait until the task of a later round has ended, or the agent has stopped."""
-    with suppress(*_DISCONNECTION_ERRORS):
-        _send_request(_connect(socket_path), "GET", MISSED_TASK_TARGET.format(after_round))
+def wait_for_answer(socket_path: Path, target: str, is_canceled: Callable[[], bool]) -> bool:
+    """Repeat a request until an agent answers it. Return False if the study ends or `is_canceled` holds before that."""
+    while not is_canceled() and not has_study_ended(socket_path):
+        with suppress(*_DISCONNECTION_ERRORS):
+            _send_request(_connect(socket_path), "GET", target)
+            return not has_study_ended(socket_path)
+        time.sleep(_RECONNECT_DELAY_SECONDS)
+    return False
 
 
 def has_study_ended(socket_path: Path) -> bool:
