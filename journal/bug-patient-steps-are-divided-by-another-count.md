@@ -8,9 +8,14 @@ A `sample_count` in `config.toml` that differs from `patient_count` did the same
 **Cause.** `EncodeNoisyUpdate` took the check-in's count as the number of patients in the sum, and ignored the count in the file.
 
 **Fix.** The divisor is the file's count, and at least the roster's weight, so one patient still moves the update by at most the clip norm.
-A smaller count cannot be corrected, because the noise would not cover it. The agent therefore withholds the update, before any charge, if the check-in used a configured count over 1% above the reported one.
 
-**Cost.** That workstation loses the credit of its first round. A trainer that lowers `patient_count` between rounds, against the manual, still has one smaller step, and its record says so.
-A count that follows the data now also scales a capped site's sum, which epsilon does not cover, like any declared count.
+**Still open.** A count below the roster's weight cannot be corrected, because the noise would not cover it. That step is smaller by their ratio, for one round.
 
-**Tests.** `model.TestSumOfStepsIsDividedByItsOwnPatientCount` and `agent.TestConfiguredCountDoesNotScaleTheStepsOfPatients`. Both failed before.
+| Attempt | Result |
+|---|---|
+| Withhold the update if the configured count is over 1% too large (5e719cf5) | Undone. A model's trial showed that 2,050 for 2,000 at one site of four aborted the round, and spent the others' budget |
+| Check in only after the first run | Not built. With a correct `config.toml`, every slower trainer would lose its first round |
+
+**Cost.** A count that follows the data now also scales a capped site's sum, which epsilon does not cover, like any declared count.
+
+**Tests.** `model.TestSumOfStepsIsDividedByItsOwnPatientCount` failed before. `agent.TestConfiguredCountDoesNotScaleTheStepsOfPatients` expects the open case.

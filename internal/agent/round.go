@@ -321,10 +321,6 @@ func (work *participation) prepareUpdate(hasReturned bool) (*workstation.Update,
 		return nil, work.newFailure(workstation.OutcomeRefused, fmt.Sprintf("the round would fix the cohort's weight "+
 			"at the %d samples of config.toml, but the trainer reports %d; the next round uses those",
 			work.checkedInCount, work.reportedSampleCount))
-	case isCountConfigured && work.wouldDilutePatientSteps():
-		return nil, work.newFailure(workstation.OutcomeRefused, fmt.Sprintf("the round would divide the sum of steps "+
-			"by the %d patients of config.toml, but the trainer reports %d; the next round uses those",
-			work.checkedInCount, work.reportedSampleCount))
 	}
 	work.recordCountDifference()
 	work.startStoringUpdate(trained)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"tavora.example/fedledger/internal/differential"
 	"tavora.example/fedledger/internal/membership"
 )
 
@@ -18,14 +17,6 @@ func (agent *agent) getSampleCount() uint32 {
 func (work *participation) wouldFreezeWrongWeight() bool {
 	return work.round.GetPrivacy() == string(membership.PrivacyCohort) && !work.hasFrozenWeights &&
 		work.checkedInCount != min(work.getSampleCount(), work.round.GetMaxSampleCount())
-}
-
-// wouldDilutePatientSteps reports that the check-in's count exceeds the reported one by over 1%. The noise does not
-// cover a patient who counts more than once, so the sum of steps cannot be scaled up to that weight.
-func (work *participation) wouldDilutePatientSteps() bool {
-	budget := work.round.GetPrivacyBudget()
-	return budget != nil && budget.Unit == string(differential.Patient) && len(work.round.GetQuery()) == 0 &&
-		float64(work.checkedInCount) > 1.01*float64(work.getSampleCount())
 }
 
 // recordCountDifference states in the record why the check-in's sample count differs from the latest one, if it does.
