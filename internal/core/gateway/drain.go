@@ -24,7 +24,7 @@ const (
 // IsBusy reports whether the gateway holds or awaits a check-in or an update that it still expects to be finalized.
 func (gateway *Gateway) IsBusy() bool {
 	expectsSubmissions := gateway.Timer.AwaitsRepeatedUploads() || gateway.expectsDelayedSubmissions() ||
-		gateway.submissions.awaitsRestartedUpload()
+		gateway.submissions.awaitsRestartedUpload() || gateway.awaitsRepeatedCheckIns()
 	if expectsSubmissions && gateway.Progress.CountMissing(gateway.Hospital) > 0 {
 		return true
 	}
@@ -33,6 +33,13 @@ func (gateway *Gateway) IsBusy() bool {
 			return sealed.state != bundleBlocked && sealed.state != bundleCountersigning &&
 				gateway.hasPendingSubmission(sealed)
 		})
+}
+
+// awaitsRepeatedCheckIns reports whether the gateway has entered a due check-in, as after a restart, and its
+// workstations may still be in their backoff.
+func (gateway *Gateway) awaitsRepeatedCheckIns() bool {
+	return gateway.Phase == protocol.PhaseCheckIn && gateway.isDue() &&
+		gateway.Host.Now().Sub(gateway.sealer.createdAt) < arrivalTimeout
 }
 
 func (list *submissionList) isLive(submission *Submission) bool {

@@ -154,7 +154,16 @@ func startFaultyUpload(cluster *nodetest.Cluster, faulty *nodetest.Workstation, 
 
 // Workstation i of the liar is silent in its draft i. One after the other, they could outlast the phase.
 func TestSilentWorkstationsOfALiarCostAnotherRemoteHospitalFewDrafts(t *testing.T) {
+	t.Run("validator in service", func(t *testing.T) { checkSilentWorkstationsOfALiar(t, false) })
+	t.Run("silent validator", func(t *testing.T) { checkSilentWorkstationsOfALiar(t, true) })
+}
+
+func checkSilentWorkstationsOfALiar(t *testing.T, isValidatorSilent bool) {
 	cluster, hospitals := startLargePhase(t, 4, 30, setSubmitTimeout(time.Minute))
+	if isValidatorSilent {
+		cluster.Validators[3].Stop()
+		cluster.RunFor(5250 * time.Millisecond) // It exceeds peers.ContactTimeout.
+	}
 	for index, faulty := range hospitals[3] {
 		draftCount := 0
 		startFaultyUpload(cluster, faulty, func() bool {

@@ -53,6 +53,23 @@ func TestUploadIsRepeatedAtAGatewayThatRestartsWithinTheGracePeriod(t *testing.T
 	}
 }
 
+// A workstation behind a firewall needs its gateway's restart, which takes longer than a failover.
+func TestCheckInIsRepeatedAtAGatewayThatRestartsWithinTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.NewCluster(t, 4, 1)
+	punctual := cluster.Workstations[3]
+	cluster.CheckIn(cluster.Workstations[:3]...)
+	cluster.RunFor(cluster.Validators[0].Node.Inspect().Deadline.Sub(cluster.GetTime()) - 5*time.Second)
+	punctual.Home.Stop()
+	cluster.RunFor(12 * time.Second)
+	punctual.Home.Start()
+	cluster.RunFor(time.Second)
+	cluster.CheckIn(punctual)
+	if round := punctual.GetRound(); round != 1 {
+		t.Errorf("the check-in is admitted in round %d, expected 1", round)
+	}
+}
+
 func TestGatewayThatCrashesDuringTheUploadsIsAwaitedForTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	for crashOffset, expected := range map[time.Duration]time.Duration{

@@ -11,6 +11,11 @@ import (
 
 // The upload stays live past the bound, so only the time of the last seal ends the gateway's wait for it.
 func TestTricklingWorkstationCostsAColleagueNoCredit(t *testing.T) {
+	t.Run("with stalls", func(t *testing.T) { checkTricklingWorkstation(t, 3*time.Second, 8) })
+	t.Run("without stalls", func(t *testing.T) { checkTricklingWorkstation(t, 500*time.Millisecond, 48) })
+}
+
+func checkTricklingWorkstation(t *testing.T, interval time.Duration, chunkCount int) {
 	cluster := startSubmitPhase(t)
 	colleague, trickling := cluster.Workstations[2*faultyIndex], cluster.Workstations[2*faultyIndex+1]
 	cluster.Upload(cluster.Workstations[:colleague.ID]...)
@@ -18,7 +23,7 @@ func TestTricklingWorkstationCostsAColleagueNoCredit(t *testing.T) {
 	colleague.IsRepeated = true
 	cluster.RunAfter(2*time.Second, func() { colleague.StartUpload(colleague.Home) })
 	body := field.AsBytes(trickling.Update.GetVector())
-	reader := slowReader{bytes.NewReader(body), &outageCluster{Cluster: cluster}, 3 * time.Second, 1 + len(body)/8}
+	reader := slowReader{bytes.NewReader(body), &outageCluster{Cluster: cluster}, interval, 1 + len(body)/chunkCount}
 	_, _ = session.GetUpload().ReadFrom(reader) // The end of the phase releases the upload.
 	cluster.RequireSuccess(colleague)
 	requireHold(t, cluster, protocol.StepUploadHold, cluster.GetUploadBound(faultyIndex), faultyIndex)

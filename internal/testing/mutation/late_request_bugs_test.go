@@ -12,9 +12,9 @@ var lateRequestBugs = []bug{{
 		"int(gateway.Hospital) { return }; submission := gateway.admit(",
 	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
 }, {
-	name: "a roster does not wait for a failover", file: "node/deadline/drain.go",
+	name: "a roster does not wait for a restart", file: "node/deadline/drain.go",
 	original: "servedAt.After(servedSince)", replacement: "!isCheckIn && servedAt.After(servedSince)",
-	detectors: []string{"testing/simulation.TestCheckInIsAdmittedWhenItsGatewayFailsAroundTheDeadline"},
+	detectors: []string{"node/deadline.TestCheckInIsRepeatedAtAGatewayThatRestartsWithinTheGracePeriod"},
 }, {
 	name: "no phase waits for a failover from an early failure", file: "node/deadline/drain.go",
 	original: "timer.getFailoverTime(gateway),", replacement: "0 * timer.getFailoverTime(gateway),",
