@@ -76,6 +76,8 @@ type uploadLimit struct {
 	wasSaturated bool
 	// wasShared is set once further uploads have slowed the others.
 	wasShared bool
+	// needsExtension is set while early credits would extend the bound. Otherwise a pause could only delay an upload.
+	needsExtension bool
 	// The running uploads lack missingBytes. The link carries capacityBytes before their batch is due.
 	missingBytes, capacityBytes int64
 }
@@ -87,7 +89,7 @@ func (limit *uploadLimit) setTimeLimit(remainingTime time.Duration) {
 
 // isOverCapacity reports whether a further upload would keep the running ones from ending in time.
 func (limit *uploadLimit) isOverCapacity() bool {
-	return limit.wasShared && !limit.isLinkIdle() && limit.missingBytes > limit.capacityBytes
+	return limit.needsExtension && limit.wasShared && !limit.isLinkIdle() && limit.missingBytes > limit.capacityBytes
 }
 
 func (limit *uploadLimit) isLinkIdle() bool {

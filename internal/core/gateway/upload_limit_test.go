@@ -255,3 +255,14 @@ func TestPauseDoesNotCountAsAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnExtensibleBoundLimitsTheUploadsToItsTime(t *testing.T) {
+	for _, needsExtension := range []bool{false, true} {
+		limit := uploadLimit{isEnabled: true, wasShared: true, needsExtension: needsExtension, missingBytes: 20e6}
+		limit.totalRates[0] = 10e6
+		limit.setTimeLimit(time.Second)
+		if actual := limit.isOverCapacity(); actual != needsExtension {
+			t.Errorf("isOverCapacity is %t with needsExtension=%t, expected the same", actual, needsExtension)
+		}
+	}
+}

@@ -73,6 +73,7 @@ func (gateway *Gateway) startQueuedUploads() {
 	own := &gateway.ownUploads
 	own.isEnabled = gateway.Progress.CountExpected(gateway.Hospital) >= membership.LargeHospitalSize
 	own.update(now)
+	own.needsExtension = gateway.countExtensionBatches(gateway.Hospital) > 0
 	own.setTimeLimit(gateway.computeExtensionTime().Sub(now))
 	overdueCount := gateway.countOverdueUploads(lastSealTime)
 	activeCounts := map[identity.HospitalIndex]int{}
