@@ -34,6 +34,7 @@ A Python thread replaces the chain each second, and cancels the old one by empty
 
 A model's trial found two false restarts: a long native call just after a loop, and any run with gevent's patches, whose only thread the chain blocked. A restart of a healthy program is worse than the hang, so two rules now exclude the kind.
 A chain exists only during a call of `train`, whose end waits for its cancellation. And it is started only from a thread that the C library reports as another than the trainer's.
+Its last step also needs a live agent's answer, so final work after a study's end is left alone (`test_native_call_after_the_end_of_the_study_is_not_restarted`). A hang whose timeout ends while the agent is down is then not restarted.
 
 **Still open.** A loop therefore has no such watchdog. It worked, but a script can leave a loop without running any code of the package, and no chain can inspect its frames.
 `test_hang_of_a_loop_that_holds_the_lock_costs_one_round` expects that failure.

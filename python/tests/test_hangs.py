@@ -1,8 +1,10 @@
 """A hang in a loop, or while the global lock is held, costs one round; `fedledger` must be on PATH."""
 
 import json
+import subprocess
 import sys
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -86,3 +88,28 @@ def test_hang_costs_one_round(results: Results) -> None:
 @pytest.mark.xfail(strict=True, reason="a loop has no watchdog of the global lock")
 def test_hang_of_a_loop_that_holds_the_lock_costs_one_round(results: Results) -> None:
     assert results[LOCKED_LOOP] == EXPECTED[LOCKED_LOOP]
+
+
+FINAL_WORK_SCRIPT = """
+import ctypes, os, sys
+import fedledger
+from fedledger import _runner
+
+def train(task):
+    task.send({}, sample_count=1)
+    ctypes.PyDLL(None).sleep(4)
+    sys.exit(0)
+
+if "HAS_STARTED" in os.environ:
+    sys.exit(7)
+os.environ["HAS_STARTED"] = "1"
+_runner.fetch_task = lambda *_: (fedledger.Task(1, 0, 0, {}, lambda _: fedledger.Outcome("finalized")), False)
+_runner.wait_for_round_end = lambda *_: _runner.threading.Event().wait()
+fedledger.run_trainer(train, sys.argv[1], restart_timeout=0.5)
+"""
+
+
+def test_native_call_after_the_end_of_the_study_is_not_restarted(tmp_path: Path) -> None:
+    (tmp_path / "exchange").mkdir()
+    (tmp_path / "exchange/study-state").write_text("ended\n")
+    subprocess.run([sys.executable, "-c", FINAL_WORK_SCRIPT, tmp_path], check=True, timeout=120)

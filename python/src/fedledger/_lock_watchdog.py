@@ -83,6 +83,8 @@ class _Chain:
         with ExitStack() as resources:
             connection = resources.enter_context(socket.socket(socket.AF_UNIX))
             connection.settimeout(None)
+            self._probe = resources.enter_context(socket.socket(socket.AF_UNIX))
+            self._probe.settimeout(None)
             own_end, self._remote_end = map(resources.enter_context, socket.socketpair())
             own_end.settimeout(None)
             self._remote_end.settimeout(None)
@@ -91,7 +93,10 @@ class _Chain:
             resources.callback(os.close, directory)
             path = os.fsencode(f"/proc/self/fd/{directory}/{socket_path.name}")
             self._address = ctypes.create_string_buffer(socket.AF_UNIX.to_bytes(2, sys.byteorder) + path)
-            self._program = ctypes.create_string_buffer(os.fsencode(sys.executable))
+            # The path gets its first slash from the "HTTP/" of an answer, so no restart happens without a live agent,
+            # as after the end of the study.
+            self._program = ctypes.create_string_buffer(b"\0" + os.fsencode(sys.executable)[1:])
+            probe_request = b"GET / HTTP/1.0\r\n\r\n"
             request = f"GET {target} HTTP/1.0\r\n\r\n".encode()
             entries = (_PollEntry * 2)(*(_PollEntry(end.fileno(), select.POLLIN) for end in (own_end, connection)))
             calls: list[tuple[object, ...]] = [
@@ -101,6 +106,10 @@ class _Chain:
                 ("send", connection.fileno(), request, len(request), socket.MSG_NOSIGNAL),
                 ("poll", entries, 2, -1),
                 ("poll", entries, 1, min(int(1000 * timeout), _MAX_POLL_MILLISECONDS)),
+                ("connect", self._probe.fileno(), self._address, len(self._address)),
+                ("send", self._probe.fileno(), probe_request, len(probe_request), socket.MSG_NOSIGNAL),
+                ("recv", self._probe.fileno(), ctypes.create_string_buffer(4), 4, socket.MSG_WAITALL),
+                ("recv", self._probe.fileno(), self._program, 1, 0),
                 ("execve", self._program, *command),
             ]
             self._thread = threading.Thread(target=_call_in_sequence, args=(calls,), daemon=True)
@@ -110,8 +119,10 @@ class _Chain:
 
     def cancel(self) -> None:
         """Make each remaining call return at once, and without an effect."""
-        self._program[0] = b"\0"
+        self._program[1] = b"\0"
         self._address[0] = b"\0"
+        with suppress(OSError):
+            self._probe.shutdown(socket.SHUT_RDWR)
         self._remote_end.send(b"\0")
         self._thread.join()
         self._resources.close()
