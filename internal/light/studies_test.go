@@ -3,6 +3,7 @@ package light_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http/httptest"
 	"regexp"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/validator/dashboard"
 	"tavora.example/fedledger/internal/wire"
@@ -155,11 +157,7 @@ func TestMemberExportsEachStudyInEveryRound(t *testing.T) {
 	handler := dashboard.NewHandler(dashboard.Config{
 		Inspect: func(visit func(*core.Inspection)) { visit(fixture.member.Core.Inspect()) },
 	})
-	fixture.member.Core.Inspect() // The member fetches the records from then on.
-	openStudies := map[membership.StudyID]bool{}
-	for len(openStudies) < len(hospitalLists) && !t.Failed() {
-		fixture.RunFor(time.Second)
-		openStudies[fixture.GetSnapshot().OpenStudy] = true
+	checkMetrics := func() error {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), "GET", "http://127.0.0.1/metrics", nil))
 		for _, expected := range []string{
@@ -168,9 +166,17 @@ func TestMemberExportsEachStudyInEveryRound(t *testing.T) {
 			`study_unpublished_rounds{study="aborting"} [2-9]`, "consecutive_unpublished_rounds 0",
 		} {
 			if !regexp.MustCompile("\nfedledger_" + expected).Match(response.Body.Bytes()) {
-				t.Errorf("the metrics lack %s in a round of study %d", expected, fixture.GetSnapshot().OpenStudy)
+				return fmt.Errorf("the metrics lack %s in a round of study %d", expected, fixture.GetSnapshot().OpenStudy)
 			}
 		}
+		return nil
+	}
+	knownissue.ExpectFailure(t, "a member fetches the studies' records only after a request", checkMetrics)
+	openStudies := map[membership.StudyID]bool{}
+	for len(openStudies) < len(hospitalLists) {
+		fixture.RunFor(time.Second)
+		openStudies[fixture.GetSnapshot().OpenStudy] = true
+		fixture.RequireNoError(checkMetrics())
 	}
 }
 

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tavora.example/fedledger/internal/model"
+	"tavora.example/fedledger/internal/testing/knownissue"
 )
 
 func newManifest(tensorCount int) *model.Manifest {
@@ -128,4 +130,25 @@ func TestHeadsOfSingleHospitalsGetALevelInTheHonestRange(t *testing.T) {
 	if expected := (model.NormLevels{390, 402, 402, 402, 402, 0}); !slices.Equal(next.Levels, expected) {
 		t.Errorf("levels=%d, expected %d", next.Levels, expected)
 	}
+}
+
+// One honest hospital of three has far larger updates of the second tensor, and needs digits for the first. The fourth
+// hospital is faulty, and copies its report.
+func TestOneOutlierAndAFaultyHospitalRaiseALimitAtMost16Times(t *testing.T) {
+	const level, maxIncrease = model.UnitNormLevel, 4
+	checkIncrease := func(format model.TensorFormat) error {
+		current := AdaptiveEncoding{Levels: model.NormLevels{level, level}}
+		outlier := HospitalReport{Levels: model.NormLevels{level, level + 20}, Formats: model.TensorFormats{format}}
+		reports := []HospitalReport{outlier, outlier, {Levels: current.Levels}, {Levels: current.Levels}}
+		next, _ := DecideNormLevels(newManifest(2), current, reports, 2)
+		if increase := next.Levels.GetLevel(1) - level; increase > maxIncrease {
+			return fmt.Errorf("the level rises by %d in one round, expected at most %d", increase, maxIncrease)
+		}
+		return nil
+	}
+	if err := checkIncrease(0); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, "a repetition for one inexact tensor moves every level at once",
+		func() error { return checkIncrease(model.FormatInexact | 5) })
 }

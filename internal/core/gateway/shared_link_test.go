@@ -288,6 +288,12 @@ func TestSlowLocalNetworkWithoutAnApprovedRateCostsNoCredit(t *testing.T) {
 	}
 }
 
+func TestHospitalCannotExtendItsBoundWithoutCreditsOrAnApprovedLocalRate(t *testing.T) {
+	if uploadPastTheDeadline(t, 47*time.Second, 0) == nil {
+		t.Error("the phase has waited 47 s for the upload, expected it to end at the bound of 43 s")
+	}
+}
+
 // The last uploads have no queued colleague that would keep the phase open for their repetition.
 func TestUploadThatStallsAtTheDeadlineOfALargeHospitalIsRepeatedAndCredited(t *testing.T) {
 	const workstationCount, stepInterval = 64, 100 * time.Millisecond

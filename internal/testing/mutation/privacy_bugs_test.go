@@ -98,4 +98,8 @@ var privacyBugs = []bug{{
 	name: "study: the weights of reports are exact", file: "model/metrics.go",
 	original: "coverage = 1 + float64(weightWidth*", replacement: "coverage = 1 + float64(0*weightWidth*",
 	detectors: []string{"model.TestAggregateDoesNotNameTheWorkstationWithoutAReport"},
+}, {
+	name: "differencing: the sums have no noise", file: "model/noise.go",
+	original: "distribution.FillSamples(noise[:len(values)], source)", replacement: "_ = source",
+	detectors: []string{"testing/privacy.TestDifferencingWithACancellingUpdate"},
 }}
