@@ -166,7 +166,8 @@ func TestMemberExportsEachStudyInEveryRound(t *testing.T) {
 			`study_unpublished_rounds{study="aborting"} [2-9]`, "consecutive_unpublished_rounds 0",
 		} {
 			if !regexp.MustCompile("\nfedledger_" + expected).Match(response.Body.Bytes()) {
-				return fmt.Errorf("the metrics lack %s in a round of study %d", expected, fixture.GetSnapshot().OpenStudy)
+				return fmt.Errorf("the metrics lack %s in a round of study %d",
+					expected, fixture.GetSnapshot().OpenStudy)
 			}
 		}
 		return nil
