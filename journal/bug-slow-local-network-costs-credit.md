@@ -49,7 +49,7 @@ It need not let a gateway hold that long *without progress*. The ledger's credit
 | Hold of a gateway that only stays busy, 5 million parameters, quota 100, 400 and 4,000, calculated | 32, 138, 1,418 s | 133 s for each |
 | Hold of a liar that also has its workstations credited one by one | The same | 197, 730, 7,130 s |
 
-**Cost.** The last two rows. Quotas up to 64 are unchanged, and an approved rate of 1 Gbit/s makes the hold of 400 workstations 90 s. A validator that restarts in a due phase forgets the earlier credits, and so signs its notice sooner.
+**Cost.** The last two rows. Quotas up to 64 are unchanged, and an approved rate of 1 Gbit/s makes the hold of 400 workstations 90 s. [Restarts](bug-restart-forgets-the-extended-bound.md) needed a further fix.
 No default covers every network, because a liar's hold would then have no bound.
 
 **A wrong measurement.** The first runs limited only the own gateway's port. The old build then credited all, through the other hospitals.

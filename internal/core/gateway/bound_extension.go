@@ -37,3 +37,14 @@ func (sealer *sealer) needsExtension(hospital identity.HospitalIndex) bool {
 func (environment *environment) computeExtensionTime() time.Time {
 	return environment.computeLastSealTime().Add(-environment.getGracePeriod())
 }
+
+// getOverdueWait returns how long an update waits for others if it is ready only after the time of its batch. A gateway
+// that has restarted does not know how far its bound is extended, so the wait doubles like that bound.
+func (sealer *sealer) getOverdueWait(hospital identity.HospitalIndex) time.Duration {
+	const maxDoublingCount = 10
+	wait := sealer.getGracePeriod() / 4
+	if sealer.isRemote(hospital) || !sealer.Round.Membership.Hospitals[sealer.Hospital].HasExtensibleBound() {
+		return wait
+	}
+	return wait << min(sealer.overdueBatchCount, maxDoublingCount)
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tavora.example/fedledger/internal/core/session"
+	"tavora.example/fedledger/internal/governance"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
@@ -42,7 +43,7 @@ func (flow *localFlow) Read(buffer []byte) (int, error) {
 func (network *localNetwork) startUpload(t *testing.T, own *nodetest.Workstation, gateway *nodetest.Validator) {
 	connection := nodetest.OpenSession(gateway.Core, own.Key.GetPublicKey())
 	own.Response = nil
-	request := protocol.Request{Operation: protocol.BeginUpload, Round: own.GetRound()}
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: own.GetRound(), IsRepeated: true}
 	connection.HandleRequest(&request, func(reply *protocol.Response) {
 		if reply.Refusal != nil {
 			own.Response = reply
@@ -58,6 +59,25 @@ func (network *localNetwork) startUpload(t *testing.T, own *nodetest.Workstation
 		})
 		t.Cleanup(stop)
 		network.flows = append(network.flows, flow)
+	})
+}
+
+// restartValidator repeats the uploads that validator has lost.
+func (network *localNetwork) restartValidator(
+	t *testing.T, validator *nodetest.Validator, workstations []*nodetest.Workstation,
+) {
+	validator.Stop()
+	validator.Start()
+	if validator != workstations[0].Home {
+		return
+	}
+	network.flows = nil
+	network.cluster.RunAfter(time.Second, func() {
+		for _, own := range workstations {
+			if own.Response == nil {
+				network.startUpload(t, own, validator)
+			}
+		}
 	})
 }
 
@@ -79,11 +99,15 @@ func TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork(t *testing.T) 
 	for name, test := range map[string]struct {
 		bytesPerSecond, minCreditCount int
 		usesStandby                    bool
+		// restarted lists the validators that restart, 6 s apart, after the first extension.
+		restarted []int
 	}{
-		"100 Mbit/s":          {11_250_000, workstationCount, false},
-		"through the standby": {11_250_000, workstationCount, true},
+		"100 Mbit/s":          {11_250_000, workstationCount, false, nil},
+		"through the standby": {11_250_000, workstationCount, true, nil},
+		"own restart":         {11_250_000, workstationCount, false, []int{0}},
+		"rolling restart":     {11_250_000, workstationCount, false, []int{1, 2, 3}},
 		// The link carries 157 updates until the last batch of the longest bound.
-		"50 Mbit/s": {5_625_000, 150, false},
+		"50 Mbit/s": {5_625_000, 150, false, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,6 +116,13 @@ func TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork(t *testing.T) 
 			all, gateway := cluster.Workstations, cluster.Validators[0]
 			if test.usesStandby {
 				gateway = gateway.AddStandby()
+			}
+			// A restarted validator also allows the time of all uploads on the hospital's link, unless that is fast.
+			for index := range cluster.Committee.Keys {
+				name := cluster.Genesis.Membership.Hospitals[index].Name
+				cluster.ApproveChange(
+					governance.Change{Kind: governance.SetLinkRate, Name: name, LinkMbitPerSecond: 10_000})
+				cluster.RunFor(2 * nodetest.PhaseTimeout)
 			}
 			own := all[:workstationCount]
 			cluster.CheckIn(append(slices.Clone(all[:workstationCount+8]),
@@ -102,9 +133,19 @@ func TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork(t *testing.T) 
 			for _, workstation := range own {
 				network.startUpload(t, workstation, gateway)
 			}
+			firstRestart := 47 - 10*len(test.restarted)
+			for order, index := range test.restarted {
+				cluster.RunAfter(time.Duration(firstRestart+6*order)*time.Second, func() {
+					network.restartValidator(t, cluster.Validators[index], own)
+				})
+			}
 			for slices.ContainsFunc(own, func(waiting *nodetest.Workstation) bool { return waiting.Response == nil }) {
 				cluster.RunFor(time.Second / stepsPerSecond)
 				network.sendBytes(test.bytesPerSecond / stepsPerSecond)
+			}
+			// A restarted gateway that sealed each few updates would spend its slots in a larger hospital.
+			if sizes := listBatchSizes(cluster); len(test.restarted) > 0 && len(sizes) > 6 {
+				t.Errorf("the batches have %v members, expected at most 6 batches", sizes)
 			}
 			credited := slices.DeleteFunc(slices.Clone(own), func(answered *nodetest.Workstation) bool {
 				return answered.Response.Refusal != nil

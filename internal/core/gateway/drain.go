@@ -163,7 +163,7 @@ func (sealer *sealer) computeDueSealTime(hospital identity.HospitalIndex, rule s
 	if waiting.oldestReadyAt.After(lastSealTime) {
 		// A gateway that has restarted does not know that others have extended the bounds. Sealing each update at once
 		// would exhaust its slots, so it uses half of the slack that computeLastSealTime leaves.
-		lastSealTime = waiting.oldestReadyAt.Add(sealer.getGracePeriod() / 4)
+		lastSealTime = waiting.oldestReadyAt.Add(sealer.getOverdueWait(hospital))
 	}
 	incomplete := slices.DeleteFunc(slices.Clone(sealer.submissions.admitted), func(submission *Submission) bool {
 		return submission.hospital != hospital ||
@@ -204,7 +204,7 @@ func (sealer *sealer) computePartialSealTime(
 ) time.Time {
 	sealTime := lastSealTime
 	if sealer.needsExtension(hospital) {
-		sealTime = sealer.computeExtensionTime()
+		sealTime = getLater(sealer.computeExtensionTime(), waiting.oldestReadyAt.Add(sealer.getOverdueWait(hospital)))
 	}
 	if rule.freeSlotCount <= 1 || rule.isDispersing {
 		return sealTime

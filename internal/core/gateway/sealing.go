@@ -23,6 +23,8 @@ type sealer struct {
 	// newContent and maxBundleSize depend on the phase.
 	newContent    func(*sealer, *bundle) content
 	maxBundleSize int
+	// overdueBatchCount counts the own batches whose updates were all ready only after the last seal time.
+	overdueBatchCount int
 	// hintedCount is the number of check-ins that were delivered with hints.
 	hintedCount int
 }
@@ -80,6 +82,9 @@ func (sealer *sealer) sealOneBundle(hospital identity.HospitalIndex) bool {
 	if now := sealer.Host.Now(); sealTime.After(now) {
 		sealer.RequestUpdate(sealTime.Sub(now))
 		return false
+	}
+	if rule.isDue && !sealer.isRemote(hospital) && waiting.oldestReadyAt.After(sealer.computeLastSealTime()) {
+		sealer.overdueBatchCount++
 	}
 	sealer.sealSubmissions(hospital, ready[:min(len(ready), rule.maxSize)], replaced)
 	return true

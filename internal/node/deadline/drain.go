@@ -194,6 +194,10 @@ func (timer *Timer) computeInitialBound(gateway identity.GatewayIndex) time.Dura
 	}
 	bound := timer.bounds.GetUploadBound(hospital)
 	if index := gateway.GetHospital(); timer.IsDue() {
+		// After a restart, any credit may have been late. The own gateway must not rely on that for its last batch.
+		if timer.dueAt.Before(timer.createdAt) && gateway != timer.Self {
+			timer.bounds.ObserveDueBound(state.Membership.Hospitals, index, state.CountExpected(index))
+		}
 		bound = timer.bounds.ObserveDueBound(state.Membership.Hospitals, index, state.CountMissing(index))
 	}
 	if state.Committee.HasValidator(gateway.GetHospital()) {
