@@ -241,6 +241,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A restart forgot the extended bound](bug-restart-forgets-the-extended-bound.md) | |
 | [A restarted gateway was drained before its workstation checked in again](bug-restarted-gateway-drains-before-a-check-in.md) | |
 | [The checkers' bounds had grown with the product's](bug-loosened-bounds-of-the-checkers.md) | |
 | [`doctor` missed a study's lost model between its rounds](bug-doctor-misses-a-lost-model-between-rounds.md) | |
