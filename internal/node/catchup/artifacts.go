@@ -49,7 +49,8 @@ func (service *Service) fetchArtifacts(computedDigests []wire.Digest) {
 
 func (service *Service) getLineage(view round.StudyView) artifact.Lineage {
 	id := view.Membership.GetID()
-	return artifact.Lineage{Study: id, Manifest: &service.GetState().Membership.GetStudy(id).Manifest, Steps: view.Steps}
+	manifest := &service.GetState().Membership.GetStudy(id).Manifest
+	return artifact.Lineage{Study: id, Manifest: manifest, Steps: view.Steps}
 }
 
 // UpdateLeases is called when a round opens.
