@@ -11,7 +11,7 @@ Each workstation then downloaded the model, or its aggregate, from another hospi
 
 Time without any connected validator does not count: no chunk arrives then, so a workstation leaves after its silence timeout without a refusal.
 
-An emptied gateway still refuses the keys that were enrolled after the genesis file until it has a snapshot, or anybody could read models. For those workstations it is down until then.
+An emptied gateway still refuses the keys that were enrolled after the genesis file until it has a snapshot, or anybody could read models. Those workstations [now dial again](bug-wiped-gateway-rejects-later-keys.md).
 
 **Changed test.** `light.TestGatewayThatCannotCatchUpStopsHoldingDownloads` expected a refusal after 31 s of the partition in which the test below expects none after 40 s. Its gateway now gets heartbeats and nothing else, with the same 31 s.
 

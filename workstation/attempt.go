@@ -70,7 +70,7 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 	ctx = transport.WithLateHeartbeatHandler(ctx, attempt.reportSilence)
 	ctx = client.pool.extendSilenceTimeout(ctx, attempt.target)
 	if attempt.connection == nil {
-		opened, err := client.pool.dial(ctx, attempt.target)
+		opened, err := attempt.dialTarget(ctx)
 		if errors.Is(err, transport.ErrKeyRejected) {
 			return value, client.newEnrollmentRefusal()
 		}
@@ -88,6 +88,23 @@ func runAttempt[T any](ctx context.Context, attempt *attempt, run exchange[T]) (
 	value, err = run(ctx, attempt)
 	_ = client.saveTrust() // WaitForRound tries again, and reports a failure before the next check-in.
 	return value, err
+}
+
+// dialTarget waits in a download for an own gateway that is catching up and does not know the client's key yet. A
+// download from another hospital would take its link. The attempt's deadline starts that one all the same.
+func (attempt *attempt) dialTarget(ctx context.Context) (connection, error) {
+	const redialInterval = 500 * time.Millisecond
+	for {
+		opened, err := attempt.client.pool.dial(ctx, attempt.target)
+		if !errors.Is(err, transport.ErrKeyDeferred) || !attempt.driver.isDownload || !attempt.isAtOwnGateway() {
+			return opened, err
+		}
+		select {
+		case <-time.After(redialInterval):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (attempt *attempt) reportSilence(isLate, isUnready bool) {

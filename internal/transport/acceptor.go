@@ -88,6 +88,7 @@ type Acceptor struct {
 	limitWarnings   rate.Sometimes
 	shares          descriptors.Shares
 	memberClients   evictingPool
+	deferral        keyDeferral
 
 	mutex             sync.Mutex
 	isClient          func(identity.PublicKey) bool
@@ -225,7 +226,8 @@ func (acceptor *Acceptor) isKnown(key identity.PublicKey) bool {
 func (acceptor *Acceptor) verifyKey(key identity.PublicKey) error {
 	acceptor.mutex.Lock()
 	defer acceptor.mutex.Unlock()
-	if !acceptor.isKnown(key) && !acceptor.isFormerKey(key) {
+	if !acceptor.isKnown(key) && !acceptor.isFormerKey(key) &&
+		!acceptor.deferral.deferKey(acceptor.config.Mesh.GetChunkCount()) {
 		return fmt.Errorf("key %v is not on the ledger", key)
 	}
 	return nil

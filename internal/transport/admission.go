@@ -87,6 +87,9 @@ func (acceptor *Acceptor) admitRequest(connection *Connection, request *http.Req
 	if acceptor.isFormerKey(connection.Key) {
 		return http.StatusGone, acceptor.refuseFormerKey(connection.Key, connection.lane == wire.LaneConsensus)
 	}
+	if !acceptor.isKnown(connection.Key) {
+		return http.StatusTooEarly, fmt.Errorf("key %v is not on the ledger so far", connection.Key)
+	}
 	if !acceptor.isAllowed(connection.Key, connection.lane) {
 		return http.StatusForbidden, fmt.Errorf("key %v may not use path %s", connection.Key, request.URL.Path)
 	}

@@ -78,6 +78,9 @@ func (upgrader *upgrader) upgrade(ctx context.Context, address, path string) (io
 	if mismatch := findVersionMismatch(response.Header); mismatch != nil {
 		return nil, mismatch
 	}
+	if response.StatusCode == http.StatusTooEarly {
+		return nil, ErrKeyDeferred
+	}
 	return nil, fmt.Errorf("upgrade to %s: status %d: %q",
 		UpgradeProtocol, response.StatusCode, strings.TrimSpace(string(reason)))
 }

@@ -240,7 +240,10 @@ func runNode(
 	}
 	nodeConfig.Spool = spool.New(dataDirectory, descriptors.GetShares().SpoolFiles, logger, tasks)
 	nodeConfig.WorkingSetBytes = min(maxWorkingSetBytes, heap.GetMaxReserveBytes())
-	nodeConfig.ReportReadiness = clients.ReportReadiness
+	nodeConfig.ReportReadiness = func(isReady bool) {
+		clients.ReportReadiness(isReady)
+		acceptor.ReportReadiness(isReady)
+	}
 	reserves := core.Reserves{}
 	nodeConfig.SetAccess = func(access *core.Access) {
 		shutdown.recordAddress(access)

@@ -1,0 +1,20 @@
+# A wiped gateway sent the workstations of later enrollments to other hospitals
+
+**Found by** a model's reading of the code. A gateway that catches up [holds its workstations' downloads](bug-long-catch-up-repeats-downloads.md), but a wiped one knows only the keys of the genesis file.
+It rejected each later key in the handshake, and each of those workstations downloaded the model over the link that the gateway needed.
+
+| Design | Verdict |
+|---|---|
+| Admit a bounded number of unknown keys, and hold their downloads | Strangers would get sessions, and could use up the bound |
+| Delay the handshake until the key is known | The server does not know the operation yet, so check-ins would wait too |
+| The workstation waits after any rejection by its own gateway | One that is cut off would cost it the round |
+| **Refuse the upgrade with status 425, and let the workstation dial again** | Chosen. The gateway holds nothing for a stranger |
+
+**Fix** (`transport/unknown_key.go`). A process gives that status while it is not ready and has received a chunk within the silence timeout, for a minute at most until it is ready again.
+Only a download at an own gateway dials again, twice a second. Every other caller treats it as the rejection that it was before.
+
+**Cost.** During that minute a stranger completes TLS, and has one upgrade request parsed.
+
+**Changed test.** `light.TestWipedGatewayHoldsTheDownloadOfAKeyEnrolledAfterGenesis` opened a session for the unknown key, which no real connection can. The first test below replaces it, and fails without the workstation's change.
+
+**Tests.** `workstation.TestWipedGatewayHoldsTheDownloadOfAKeyEnrolledAfterGenesis`, `transport.TestUnknownKeyIsDeferredOnlyWhileTheServerCatchesUp`.
