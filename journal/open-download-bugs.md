@@ -1,14 +1,14 @@
 # Downloads that still repeat bytes or do not finish
 
 A download that the link can carry faster than new data appears must finish, resume, and fetch nothing that the process holds.
-These cases break that rule. A model found the third in a trial, and the others by reading the code. Each has a test that expects the failure.
+These cases broke that rule. A model found the third in a trial, and the others by reading the code. All are fixed.
 
 | Bug | Measured | A fix needs | Test |
 |---|---|---|---|
 | [Fixed](bug-restart-repeated-a-download.md): an agent kept its download only in memory | Restarted at 3/4 of 4.2 MB, it received 8.1 MB | A file for each study, with a bound on the workstation's disk | `agent.TestRestartedAgentResumesItsDownload` |
 | [Fixed](bug-download-outlasts-the-retention.md): validators deleted a model and its optimizer state after `retained_rounds`, also during a download | With 2 retained rounds and a download of 6, a gateway served no model in 16 rounds, and received 7.6 MB for a model of 0.8. With 16 it catches up | Retention while a peer downloads, bounded against faulty peers | `light.TestDownloadThatOutlastsTheRetainedRoundsFinishes` |
-| A wiped validator fetches blocks and a snapshot at once | 11.7 MB of blocks and 4.3 MB of a snapshot of 11.6 | A choice between them that a peer who trickles blocks cannot stall | `catchup.TestWipedValidatorFetchesEitherBlocksOrASnapshot` |
-| A wiped gateway knows only the keys of the genesis file | It refuses a later key as not enrolled, and holds the download of an earlier one | Holding unknown keys, with a bound on strangers | `light.TestWipedGatewayHoldsTheDownloadOfAKeyEnrolledAfterGenesis` |
+| [Fixed](bug-blocks-and-snapshot-at-once.md): a wiped validator fetched blocks and a snapshot at once | 11.7 MB of blocks and 4.3 MB of a snapshot of 11.6 | A choice between them that a peer who trickles blocks cannot stall | `catchup.TestWipedValidatorFetchesEitherBlocksOrASnapshot` |
+| [Fixed](bug-wiped-gateway-rejects-later-keys.md): a wiped gateway knows only the keys of the genesis file | It refuses a later key as not enrolled, and holds the download of an earlier one | Holding unknown keys, with a bound on strangers | `workstation.TestWipedGatewayHoldsTheDownloadOfAKeyEnrolledAfterGenesis` |
 
 ## Does a snapshot's transfer resume?
 

@@ -95,10 +95,15 @@ func (instance *instance) isFarBehind() bool {
 		instance.chain.getDecidedHeight()) > instance.chain.executed.Height+pipelineDepth
 }
 
+func (instance *instance) isAwaitingSnapshot() bool {
+	isAwaiting := instance.ledger.config.IsAwaitingSnapshot
+	return isAwaiting != nil && isAwaiting()
+}
+
 func (instance *instance) fetchBlocks() {
 	fetcher, request := &instance.fetcher, BlockRequest{Height: instance.chain.getDecidedHeight()}
 	isAhead := func(peer *peer) bool { return peer.hasExecuted(instance.committee.Epoch, request.Height+1) }
-	if len(instance.chain.decided) > payloadWindow ||
+	if len(instance.chain.decided) > payloadWindow || instance.isAwaitingSnapshot() ||
 		fetcher.missingBlock == nil && !slices.ContainsFunc(instance.ledger.peers.order, isAhead) {
 		fetcher.blocks.stopFetch()
 		return

@@ -28,7 +28,7 @@ func (instance *instance) fetchPayloads() {
 	fetch := &instance.fetcher.payloads
 	isMissing := func(block *trackedBlock) bool { return len(block.payloads) < len(block.References) }
 	index := slices.IndexFunc(instance.chain.required, isMissing)
-	if index < 0 {
+	if index < 0 || instance.isAwaitingSnapshot() {
 		fetch.stopFetch()
 		instance.fetcher.parts = nil
 		return

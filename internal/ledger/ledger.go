@@ -56,6 +56,8 @@ type Config struct {
 	OnFork func(proof *safety.QuorumCertificate)
 	// IsBehind reports that the application holds a proof of later finalized blocks. The validator then casts no vote.
 	IsBehind func() bool
+	// IsAwaitingSnapshot, if not nil, reports that a snapshot is about to replace the missing blocks. None is fetched.
+	IsAwaitingSnapshot func() bool
 	// OnValidated, if not nil, receives each valid payload, which may never be finalized. It must not call the Ledger.
 	OnValidated func(payload *protocol.Payload)
 	// Abbreviate, if not nil, returns the form in which an own payload is broadcast. Expand then restores a payload

@@ -124,6 +124,8 @@ func (node *Node) Start() error {
 		OnValidated:  node.roleManager.handleValidPayload,
 		Abbreviate:   node.roleManager.abbreviatePayload,
 		Expand:       node.roleManager.expandPayload,
+
+		IsAwaitingSnapshot: func() bool { return node.catchup.IsAwaitingSnapshot() },
 	})
 	node.participations = statistics.NewHistoryFetcher(statistics.LoadHistory(node.Store), node.Host, node.peers,
 		node.self)

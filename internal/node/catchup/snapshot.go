@@ -86,11 +86,9 @@ func (service *Service) listSnapshotItems() []transfer.Item {
 // declineEarlyShards frees the downlink for a snapshot that has taken stallTimeout. Shards have a higher priority, and
 // are of no use while f+1 validators are two rounds ahead. A gateway's probe later repeats those that are still needed.
 func (service *Service) declineEarlyShards() {
-	state, now := service.GetState(), service.Host.Now()
-	isAhead := func(status peers.Status) bool { return status.Round >= state.Domain.Round+2 }
+	now := service.Host.Now()
 	if !service.isSnapshotNeeded || now.Sub(service.transfer.start) < stallTimeout ||
-		now.Sub(service.transfer.declinedAt) < transfer.StallTimeout ||
-		!service.Peers.IsConfirmed(state.Committee, isAhead) {
+		now.Sub(service.transfer.declinedAt) < transfer.StallTimeout || !service.isTwoRoundsBehind() {
 		return
 	}
 	service.transfer.declinedAt = now
@@ -100,6 +98,13 @@ func (service *Service) declineEarlyShards() {
 			inbox.Decline(key)
 		}
 	}
+}
+
+// isTwoRoundsBehind needs the heartbeats of f+1 validators.
+func (service *Service) isTwoRoundsBehind() bool {
+	state := service.GetState()
+	isAhead := func(status peers.Status) bool { return status.Round >= state.Domain.Round+2 }
+	return service.Peers.IsConfirmed(state.Committee, isAhead)
 }
 
 // getMinSnapshotRound returns the first round that block sync is not expected to reach. A heartbeat only selects whom
@@ -153,7 +158,7 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 		if result.conflict != nil {
 			return func() { service.Halt(result.conflict) }, nil
 		}
-		if result.err != nil {
+		if result.verifier == nil {
 			return nil, result.err
 		}
 		opening, err := auditlog.VerifyEntry[auditlog.RoundOpen](
@@ -172,6 +177,10 @@ func (service *Service) handleSnapshot(from identity.PublicKey, header *Snapshot
 		}
 		if progress := held.completeParts(encoded); progress != nil {
 			return service.newPartsHandler(progress), nil
+		}
+		// Certified parts are of use without the proof of the own log, which may have grown since the request.
+		if result.err != nil {
+			return nil, result.err
 		}
 		snapshot, err := round.DecodeSnapshotParts(encoded.Parts)
 		if err != nil {

@@ -35,6 +35,9 @@ type snapshotTransfer struct {
 	blockTimeout time.Duration
 	// declinedAt is when declineEarlyShards last sent its messages.
 	declinedAt time.Time
+	// receivedAt is when bytes of an answer last arrived, and verifiedAt when new parts did or the wait began.
+	receivedAt, verifiedAt time.Time
+	isAwaited              bool
 }
 
 func (transfer *snapshotTransfer) recordInstallation(now time.Time) {
@@ -44,6 +47,7 @@ func (transfer *snapshotTransfer) recordInstallation(now time.Time) {
 	}
 	transfer.receivedBytes = 0
 	transfer.start = time.Time{}
+	transfer.isAwaited = false
 }
 
 func (service *Service) updateSnapshotTransfer() {
@@ -59,6 +63,29 @@ func (service *Service) updateSnapshotTransfer() {
 		*transfer = snapshotTransfer{parts: transfer.parts}
 	}
 	transfer.parts.UpdateDisk()
+	service.updateAwaited()
+}
+
+// IsAwaitingSnapshot reports that the ledger must fetch no blocks, which would bring the snapshot's content again.
+func (service *Service) IsAwaitingSnapshot() bool { return service.transfer.isAwaited }
+
+// updateAwaited prefers a snapshot while f+1 validators are two rounds ahead, so that an honest one has it. The blocks
+// are fetched too after stallTimeout without a byte, and after maxBlockTimeout without a verified part.
+func (service *Service) updateAwaited() {
+	transfer, now := &service.transfer, service.Host.Now()
+	// A wiped validator does not wait for the first byte, because the payloads of blocks would delay it.
+	isWiped := service.GetState().Domain.Round == 1
+	transfer.isAwaited = false
+	if !isWiped && !service.isSnapshotNeeded || !service.isTwoRoundsBehind() {
+		return
+	}
+	if isWiped && transfer.receivedAt.IsZero() || service.snapshots.IsReceiving(wire.KindSnapshot) {
+		transfer.receivedAt = now
+	}
+	if transfer.verifiedAt.IsZero() {
+		transfer.verifiedAt = now
+	}
+	transfer.isAwaited = now.Sub(transfer.receivedAt) < stallTimeout && now.Sub(transfer.verifiedAt) < maxBlockTimeout
 }
 
 // addHeldDigests leaves request one for the whole snapshot if the studies change faster than their parts arrive.
@@ -190,6 +217,8 @@ func (service *Service) newPartsHandler(progress *partProgress) func() {
 		// A peer that sends less than it must is not asked first again, and its snapshot displaces no part.
 		if progress.addedBytes < minAnswerBytes {
 			service.snapshots.cursor++
+		} else if transfer.receivedBytes <= 2*service.GetMaxSnapshotBytes() {
+			transfer.verifiedAt = service.Host.Now()
 		}
 		if progress.addedBytes >= minAnswerBytes || slices.Contains(progress.intact, wire.Digest{}) {
 			transfer.parts.Retain(progress.intact)
