@@ -65,7 +65,7 @@ Seconds from the opening. The percentages are of a hospital's mean time in the p
 
 - **The slowest link.** The last receipt follows its hospital's last update by 111 to 119 s, and 400 MB need 107 s at the full rate. The download takes 36 to 40 s for 37.
 - **Decoding beside two liars still takes 35 s, against 6 s.** The early repairs removed that delay in a copy with 13 validators, but at full size it only fell from 45 s.
-  Nine validators had decoded 14 to 19 s after the close, and the other twelve together at 35 s, which suggests a timeout. One validator on 300 Mbit/s also lost many connections just then. The cause is not isolated.
+  Nine validators had decoded 14 to 19 s after the close, and the other twelve together at 35 s, which suggests a timeout. One validator on 300 Mbit/s also lost many connections just then. The [cause](bug-false-announcement-postpones-repairs.md) was found later.
 
 ## `late-arrivals`
 

@@ -6,6 +6,7 @@ import (
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/node/aggregator"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/round"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -34,6 +35,10 @@ func (manager *roleManager) routeRoundMessage(key identity.PublicKey, message wi
 		roles.assembler.HandleFragment(wire.GetHeader[protocol.Fragment](message), message.Body)
 	case wire.KindCheckInProbe, wire.KindShardProbe:
 		probe := wire.GetHeader[protocol.DeliveryProbe](message)
+		if message.Kind == wire.KindShardProbe && roles.aggregator.IsDeferringShards() &&
+			manager.state.GetVerdict(probe.Subject) == round.VerdictAccepted {
+			return nil
+		}
 		isAnswered := roles.assembler.HandleProbe(from, probe)
 		if !isAnswered {
 			roles.custodian.HandleProbe(from, probe)
@@ -80,7 +85,7 @@ func (manager *roleManager) routeValidatorMessage(
 		}
 	case wire.KindShardSumRequest:
 		if request := wire.GetHeader[protocol.ShardSumReference](message); request.Round == manager.state.Domain.Round {
-			roles.aggregator.SendShardSum(from, request.Stripes)
+			roles.aggregator.HandleSumRequest(from, request.Stripes)
 		}
 	case wire.KindShardSumDigest:
 		announced := wire.GetHeader[protocol.ShardSumDigest](message)

@@ -197,7 +197,7 @@ type StripeRange struct {
 
 // ShardSumReference is the header of wire.KindShardSumRequest and of wire.KindShardSum, whose body is the columns of
 // Stripes in the sum of the sender's shards of the heads after the round's first BatchCount batches. A request is for
-// the last sum.
+// the last sum. With empty Stripes, it says only that the sender needs that sum's announcement.
 type ShardSumReference struct {
 	Round      uint64
 	BatchCount int `cbor:",omitempty"`

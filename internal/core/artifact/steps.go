@@ -57,7 +57,7 @@ func (downloader *Downloader) planSteps() (digests []wire.Digest) {
 	var first route
 	untriedCount := 0
 	for _, digest := range plan.Digests {
-		// The owner computes a model from its base, so the download of that keeps the model's position.
+		// The owner computes a model or a state from its base, so the download of that keeps its position.
 		if slices.Contains(plan.Computed, digest) {
 			digest = plan.findBase(digest)
 		}
@@ -100,12 +100,14 @@ func (plan *Plan) hasStep(isMatch func(protocol.ModelStep) bool) bool {
 	})
 }
 
-// findBase returns that of the step to the model with digest, or zero.
+// findBase returns the model or the optimizer's state from which a step leads to the one with digest, or zero.
 func (plan *Plan) findBase(digest wire.Digest) (base wire.Digest) {
 	for _, lineage := range plan.Lineages {
 		for _, step := range lineage.Steps {
 			if step.Model == digest {
 				base = step.Base
+			} else if step.State == digest {
+				base = step.BaseState
 			}
 		}
 	}

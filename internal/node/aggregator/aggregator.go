@@ -72,6 +72,8 @@ type Aggregator struct {
 	unannouncedAt time.Time
 	// announcedAt holds the time of each validator's last announcement or repetition.
 	announcedAt []time.Time
+	// missingSumsRequestedAt is the last time of requestMissingSums, and sumRequestedAt that of any peer's request.
+	missingSumsRequestedAt, sumRequestedAt time.Time
 	// block is nil while no columns are needed.
 	block *block
 	// readyAt is when the quota's columns and the secrets were known, and idleAt when its masks were too, or zero.

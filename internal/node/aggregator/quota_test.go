@@ -177,6 +177,39 @@ func TestSlowValidatorRepairsOnceTheUnmaskersSumsAreMissing(t *testing.T) {
 	cluster.RequirePublished(cluster.Workstations...)
 }
 
+// Validator 0 withholds its sum and a shard. Validator 1 makes the slow validator count k+f sums, of which the
+// unmaskers can use only k+f−1. The time of 2k shards on the slow link is 20 s.
+func TestFalseAnnouncementDoesNotPostponeANeededRepair(t *testing.T) {
+	const withholder, liar, slow, maxDelay = 0, 1, 2, 3 * transfer.StallTimeout
+	for _, isSelective := range []bool{false, true} {
+		cluster := startRoundWithSlowLink(t)
+		cluster.Validators[slow].LinkRates.Receive = 2 * 4 * stripedParameterCount / 20
+		cluster.Intercept = func(envelope *nodetest.Envelope) {
+			kind := envelope.Message.Kind
+			isLie := kind == wire.KindShardSumDigest && envelope.From == liar && envelope.To > slow
+			envelope.IsDropped = isLie && isSelective || envelope.From == withholder &&
+				(kind == wire.KindShardSumDigest || kind == wire.KindShardDelivery && envelope.To == slow) ||
+				envelope.From < slow && isStripeMessage(envelope)
+			if isLie {
+				announced := nodetest.Decode[protocol.ShardSumDigest](envelope.Message.Header)
+				clear(announced.Digests)
+				envelope.Message = wire.NewMessage(kind, announced)
+			}
+		}
+		cluster.CheckIn(cluster.Workstations...)
+		cluster.Mask(cluster.Workstations...)
+		cluster.Upload(cluster.Workstations...)
+		getStatus := cluster.Validators[slow].Node.GetStatus
+		cluster.WaitUntil("the close", func() bool { return getStatus().Phase == protocol.PhaseRecovery })
+		closedAt := cluster.Elapsed
+		cluster.WaitUntil("round 3", func() bool { return getStatus().Round == 3 })
+		if delay := cluster.Elapsed - closedAt; delay > maxDelay {
+			t.Errorf("isSelective=%t: the result follows the close by %v, expected at most %v",
+				isSelective, delay, maxDelay)
+		}
+	}
+}
+
 func TestSumRequestWithAnInvalidRangeIsIgnored(t *testing.T) {
 	const requester, source = 0, 1
 	cluster, credited := closeStripedRound(t, func(*nodetest.Cluster, *nodetest.Envelope) {})

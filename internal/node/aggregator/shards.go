@@ -33,8 +33,8 @@ type headShard struct {
 	// delivery is nil while the gateway is busy with a later batch.
 	delivery *transfer.Watch
 	// earlyDelivery is the same, but outlasts the batches of other gateways, and tolerates a slower one.
-	earlyDelivery *transfer.Watch
-	isDeclined    bool
+	earlyDelivery          *transfer.Watch
+	isDeclined, isDeferred bool
 	// isRepairing is never cleared, so that a gateway cannot restart a repair with an invalid delivery.
 	isRepairing bool
 	// shard is set once it is repaired, or stored by a custodian that keeps all in memory.
@@ -61,6 +61,7 @@ func (aggregator *Aggregator) updateShardSum() {
 	summer := &aggregator.ownSum
 	isNeeded := !aggregator.hasEnded()
 	aggregator.updateHeads()
+	isDeferring := aggregator.IsDeferringShards()
 	var repairs []*round.Batch
 	for _, head := range summer.heads {
 		if head.shard == nil && !aggregator.Custodian.KeepsShardsOnDisk() {
@@ -69,6 +70,8 @@ func (aggregator *Aggregator) updateShardSum() {
 		switch {
 		case head.isAdded || !isNeeded || aggregator.getShardReader(head) != nil:
 			aggregator.declineDelivery(head)
+		case isDeferring:
+			aggregator.deferDelivery(head)
 		case head.isRepairing || aggregator.updateDelivery(head):
 			head.isRepairing = true
 			repairs = append(repairs, head.batch)
@@ -93,6 +96,29 @@ func (aggregator *Aggregator) updateShardSum() {
 
 func (aggregator *Aggregator) getGatewayKey(head *headShard) identity.PublicKey {
 	return aggregator.State.GetGatewayKey(head.batch.GetCommitment().Gateway)
+}
+
+// IsDeferringShards reports that the shards of finalized batches must leave the link to a download until the close. The
+// inputs of both this round and the previous one are then missing, so the validator cannot vote for a result.
+func (aggregator *Aggregator) IsDeferringShards() bool {
+	isMissing := func(digest wire.Digest) bool {
+		return digest != wire.Digest{} && !aggregator.Artifacts.Has(digest) && !aggregator.Artifacts.IsWriting(digest)
+	}
+	steps := aggregator.State.StudyState.Steps
+	if len(steps) == 0 || aggregator.closure != nil {
+		return false
+	}
+	last := &steps[len(steps)-1]
+	return last.Model == aggregator.State.StudyState.Model && (isMissing(last.Model) || isMissing(last.State)) &&
+		(isMissing(last.Base) || isMissing(last.BaseState))
+}
+
+// deferDelivery cancels the shard of head. The gateway sends it again once a probe is answered.
+func (aggregator *Aggregator) deferDelivery(head *headShard) {
+	if !head.isDeferred && !aggregator.Custodian.IsHeld(head.batch.Digest) {
+		head.isDeferred = true
+		aggregator.getInbox(wire.KindShardDelivery).Decline(aggregator.getGatewayKey(head))
+	}
 }
 
 // declineDelivery waits for the close, since it would also cancel the shard of a later batch.
@@ -226,12 +252,13 @@ func (aggregator *Aggregator) expectsEnoughSums() bool {
 
 // isRepairPostponed reports that k+f other sums exist, so that the round probably ends without this validator's. Its
 // shard may be waiting behind the gateway's sums. But faulty validators may have announced theirs to this one alone,
-// so the wait after the close lasts only as long as a trickling gateway could make it.
+// so the wait after the close ends at a peer's request, or lasts as long as a trickling gateway could make it.
 func (aggregator *Aggregator) isRepairPostponed() bool {
 	isDecoded := aggregator.closure != nil && !aggregator.isDecoding(blockQuota) && aggregator.HasEnoughAnnouncedSums()
 	sizeBytes := 2 * aggregator.State.Layout.RowCount * aggregator.getShardSize()
 	timeout := 2*transfer.StallTimeout + transfer.ComputeLinkTime(aggregator.Host, sizeBytes)
-	return isDecoded && aggregator.Host.Now().Sub(aggregator.closedAt) < aggregator.TimeoutFactor.Scale(timeout)
+	return isDecoded && !aggregator.isSumNeeded() &&
+		aggregator.Host.Now().Sub(aggregator.closedAt) < aggregator.TimeoutFactor.Scale(timeout)
 }
 
 // HandleShardResponse passes the shard of validator from to the repair that has asked for it.

@@ -150,11 +150,14 @@ func (aggregator *Aggregator) hasAnnounced(index int) bool {
 
 // HasEnoughAnnouncedSums reports whether k+f validators have announced a sum of all batches, as the decoding requires.
 func (aggregator *Aggregator) HasEnoughAnnouncedSums() bool {
-	announcedCount := 0
+	return aggregator.countAnnouncedSums() >= 2*aggregator.State.Layout.RowCount-1
+}
+
+func (aggregator *Aggregator) countAnnouncedSums() (announcedCount int) {
 	for index := range aggregator.announcements {
 		if aggregator.hasAnnounced(index) {
 			announcedCount++
 		}
 	}
-	return announcedCount >= 2*aggregator.State.Layout.RowCount-1
+	return announcedCount
 }

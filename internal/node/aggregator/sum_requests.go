@@ -3,11 +3,15 @@ package aggregator
 import (
 	"slices"
 
+	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/secagg/field"
 	"tavora.example/fedledger/internal/transfer"
 	"tavora.example/fedledger/internal/wire"
 )
+
+// sumRequestLifetime is for how long a request shows that its sender needs the recipient's sum.
+const sumRequestLifetime = transfer.StallTimeout
 
 // sumFetch identifies what the decoding waits for.
 type sumFetch struct {
@@ -40,6 +44,7 @@ func (aggregator *Aggregator) updateSumRequests() {
 	item := aggregator.newSumItem(current)
 	_, _, checkedCount := current.listCheckedSums(batchCount)
 	_, mismatchCount := aggregator.countAnnouncements()
+	aggregator.requestMissingSums(mismatchCount)
 	// The next candidate may be wrong too, so the sums in transit go on while it is computed.
 	isRefuted := mismatchCount >= threshold || current.fetch.isRefuted && current.isComputing()
 	current.fetch = sumFetch{stripes: current.StripeRange, batchCount: batchCount, isRefuted: isRefuted}
@@ -61,6 +66,42 @@ func (aggregator *Aggregator) updateSumRequests() {
 	if aggregator.sumFetcher.IsAwaiting(current.fetch) {
 		aggregator.RequestUpdate(aggregator.TimeoutFactor.Scale(transfer.StallTimeout) / 16)
 	}
+}
+
+// requestMissingSums tells the validators without a sum that the block needs theirs, if too few announcements can match
+// its candidate. They may count k+f, because a faulty validator can announce something else to each peer.
+func (aggregator *Aggregator) requestMissingSums(mismatchCount int) {
+	state := aggregator.State
+	if aggregator.countAnnouncedSums()-mismatchCount >= 2*state.Layout.RowCount-1 ||
+		!aggregator.hasElapsed(aggregator.closedAt, transfer.StallTimeout) {
+		return
+	}
+	previous := aggregator.missingSumsRequestedAt
+	if !previous.IsZero() && !aggregator.hasElapsed(previous, sumRequestLifetime/2) {
+		return
+	}
+	aggregator.missingSumsRequestedAt = aggregator.Host.Now()
+	// Its range is empty, so the request has no answer.
+	request := wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: state.Domain.Round})
+	for index, key := range state.Committee.Keys {
+		if !aggregator.hasAnnounced(index) && aggregator.Peers.IsConnected(key) {
+			aggregator.Host.Send(key, request)
+		}
+	}
+}
+
+// HandleSumRequest answers validator from, and notes that it needs this validator's sum.
+func (aggregator *Aggregator) HandleSumRequest(from identity.ValidatorIndex, stripes protocol.StripeRange) {
+	aggregator.sumRequestedAt = aggregator.Host.Now()
+	aggregator.SendShardSum(from, stripes)
+}
+
+// isSumNeeded reports a recent request. Once each stripe is proven, a faulty validator's request no longer counts.
+func (aggregator *Aggregator) isSumNeeded() bool {
+	isUnproven := func(part *stripe) bool { return aggregator.countMissingAnnouncements(part) > 0 }
+	age := aggregator.Host.Now().Sub(aggregator.sumRequestedAt)
+	return age < aggregator.TimeoutFactor.Scale(sumRequestLifetime) &&
+		slices.ContainsFunc(aggregator.stripes, isUnproven)
 }
 
 // hadLongRepairs reports that k+f sums were announced long after the close. Redundant requests and the columns of all

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/membership"
+	"tavora.example/fedledger/internal/model"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
@@ -86,6 +88,37 @@ func TestValidatorGetsASnapshotAlthoughShardsFillItsLink(t *testing.T) {
 	if actual := lagging.Node.GetStatus().Round; actual < restartRound {
 		t.Errorf("the validator is in round %d, expected at least %d", actual, restartRound)
 	}
+}
+
+// The link carries the model, the optimizer's state and the aggregates since in 3 rounds. A dropout keeps each round
+// open, so the validator's shards alone would fill the link.
+func TestValidatorGetsTheModelAlthoughShardsFillItsLink(t *testing.T) {
+	t.Parallel()
+	const parameterCount, roundSeconds, maxRoundCount = 200_000, 8, 4
+	cluster := nodetest.NewClusterOfSize(t, 4, 2, parameterCount, func(settings *membership.Settings) {
+		settings.CheckInTimeout = membership.Duration(time.Second)
+		settings.SubmitTimeout = membership.Duration((roundSeconds - 1) * time.Second)
+		settings.ServerOptimizer = string(model.FedAdam)
+		settings.UpdateBits = 15
+	})
+	lagging, roster, active := cluster.Validators[3], cluster.Workstations[:6], cluster.Workstations[:5]
+	lagging.Stop()
+	for range 5 {
+		cluster.RunRound(active...)
+	}
+	limitBulkLane(cluster, lagging, 4*parameterCount*15/10/roundSeconds)
+	lagging.Start()
+	for range maxRoundCount {
+		state := cluster.GetSnapshot().OptimizerState
+		cluster.CheckIn(roster...)
+		cluster.Mask(active...)
+		cluster.Upload(active...)
+		cluster.RequirePublished(active...)
+		if _, isStored := lagging.Disk.ReadBlob(artifact.GetBlobName(state)); isStored {
+			return
+		}
+	}
+	t.Errorf("the validator lacks the optimizer's state of each of %d rounds, expected that of one", maxRoundCount)
 }
 
 func TestOneFalseHeartbeatDeclinesNoShards(t *testing.T) {
