@@ -26,6 +26,7 @@ Pieces were only in memory. A wiped validator fetched the kept tensors again for
 |---|---|---|---|
 | A member, real processes | 1,000 MB | 100 Mbit/s, 20 s | 1,036 MB with headers |
 | A validator with 15 retained models, real processes | 1,000 MB | 100 Mbit/s, 20 s | 1,040 MB. An earlier run at a load of 700 took 1,309 MB, probably because the disk lagged; that was not isolated |
+| A validator with 12 retained models, real processes, at a load of 200 | 100 MB | 40 Mbit/s, 5 s | 115 MB |
 | The downloader in virtual time | 1,999 MB | 10 Mbit/s, 3 minutes | 2,078 MB in 10 rounds |
 
 **Cost.** A slow download writes its pieces once more, and they take at most the largest artifact for each study that lacks one, and once more, on the disk, for an hour after their last use. A model with kept ranges is hashed at its end, not while it arrives.
