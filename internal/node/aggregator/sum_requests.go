@@ -71,16 +71,14 @@ func (aggregator *Aggregator) updateSumRequests() {
 // requestMissingSums tells the validators without a sum that the block needs theirs, if too few announcements can match
 // its candidate. They may count k+f, because a faulty validator can announce something else to each peer.
 func (aggregator *Aggregator) requestMissingSums(mismatchCount int) {
-	state := aggregator.State
-	if aggregator.countAnnouncedSums()-mismatchCount >= 2*state.Layout.RowCount-1 ||
-		!aggregator.hasElapsed(aggregator.closedAt, transfer.StallTimeout) {
+	state, now := aggregator.State, aggregator.Host.Now()
+	isDue := aggregator.closure != nil &&
+		now.Sub(aggregator.closedAt) >= aggregator.TimeoutFactor.Scale(transfer.StallTimeout) &&
+		now.Sub(aggregator.missingSumsRequestedAt) >= aggregator.TimeoutFactor.Scale(sumRequestLifetime/2)
+	if !isDue || aggregator.countAnnouncedSums()-mismatchCount >= 2*state.Layout.RowCount-1 {
 		return
 	}
-	previous := aggregator.missingSumsRequestedAt
-	if !previous.IsZero() && !aggregator.hasElapsed(previous, sumRequestLifetime/2) {
-		return
-	}
-	aggregator.missingSumsRequestedAt = aggregator.Host.Now()
+	aggregator.missingSumsRequestedAt = now
 	// Its range is empty, so the request has no answer.
 	request := wire.NewMessage(wire.KindShardSumRequest, protocol.ShardSumReference{Round: state.Domain.Round})
 	for index, key := range state.Committee.Keys {
