@@ -241,6 +241,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A wiped gateway sent the workstations of later enrollments to other hospitals](bug-wiped-gateway-rejects-later-keys.md) | |
+| [Shards kept a returning validator from its model](bug-shards-starve-the-model.md) | |
+| [One false announcement postponed the repairs that the decoding needed](bug-false-announcement-postpones-repairs.md) | |
+| [A wiped validator fetched blocks and a snapshot at once](bug-blocks-and-snapshot-at-once.md) | |
 | [A restart forgot the extended bound](bug-restart-forgets-the-extended-bound.md) | |
 | [A restarted gateway was drained before its workstation checked in again](bug-restarted-gateway-drains-before-a-check-in.md) | |
 | [The checkers' bounds had grown with the product's](bug-loosened-bounds-of-the-checkers.md) | |
