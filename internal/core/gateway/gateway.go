@@ -48,7 +48,7 @@ func New(config Config) *Gateway {
 	submissions := &submissionList{
 		environment: shared, byWorkstation: map[uint32][]*Submission{}, failureCounts: map[uint32]int{},
 		hasLateUpload: map[uint32]bool{}, restartDeadlines: map[uint32]time.Time{},
-		remoteHospitals: map[identity.HospitalIndex]*remoteHospital{},
+		remoteHospitals: map[identity.HospitalIndex]remoteHospital{},
 		histories:       map[identity.HospitalIndex]*history{config.Hospital: {}, identity.RemoteHospitals: {}},
 	}
 	bundles := &bundleList{environment: shared, remote: newRemoteFailures(), reservations: newReservationState()}

@@ -17,7 +17,9 @@ const maxHungWorkstationCount = 3
 type remoteHospital struct {
 	// hasLackedValidator is set once its validator was out of service beside one of those uploads.
 	hasLackedValidator bool
-	hungWorkstations   map[uint32]bool
+	// hasHung is set once maxHungWorkstationCount of its uploads have received no byte for half a grace period, in the
+	// due phase.
+	hasHung bool
 }
 
 func (environment *environment) isValidatorInService(home identity.HospitalIndex) bool {
@@ -25,28 +27,32 @@ func (environment *environment) isValidatorInService(home identity.HospitalIndex
 	return environment.Peers.IsReachable(key) && !environment.Peers.GetStatus(key).IsOutOfService
 }
 
-// dropHungHospitals refuses the remote updates of each hospital for which hasTooManyHungWorkstations holds.
+// dropHungHospitals refuses the incomplete remote updates of each hospital for which hasTooManyHungWorkstations holds.
 func (list *submissionList) dropHungHospitals() {
 	if list.Phase != protocol.PhaseSubmit {
 		return
 	}
-	for _, submission := range slices.Clone(list.admitted) {
-		if !list.isRemote(submission.hospital) {
-			continue
-		}
+	remote := slices.DeleteFunc(slices.Clone(list.admitted), func(submission *Submission) bool {
+		return !list.isRemote(submission.hospital)
+	})
+	// Only the present counts, since a slow link recovers. Before the deadline, a hung upload holds nothing.
+	hung := map[identity.HospitalIndex]map[uint32]bool{}
+	for _, submission := range remote {
 		home := list.remoteHospitals[submission.home]
-		if home == nil {
-			home = &remoteHospital{hungWorkstations: map[uint32]bool{}}
-			list.remoteHospitals[submission.home] = home
-		}
 		home.hasLackedValidator = home.hasLackedValidator || !list.isValidatorInService(submission.home)
-		if submission.idleTime > list.TimeoutFactor.Scale(responseTimeout) ||
-			list.failureCounts[submission.workstation] > 0 {
-			home.hungWorkstations[submission.workstation] = true
+		if submission.state == submissionUploading &&
+			submission.upload.getIdleTime(list.Host.Now()) > list.getGracePeriod()/2 && list.isDue() {
+			if hung[submission.home] == nil {
+				hung[submission.home] = map[uint32]bool{}
+			}
+			hung[submission.home][submission.workstation] = true
+			home.hasHung = home.hasHung || len(hung[submission.home]) >= maxHungWorkstationCount
 		}
-		// An update that is countersigned causes no further wait.
-		isSigned := submission.state == submissionSealed && submission.askedAt.IsZero()
-		if !isSigned && list.hasTooManyHungWorkstations(submission.home) {
+		list.remoteHospitals[submission.home] = home
+	}
+	for _, submission := range remote {
+		isComplete := submission.isSelected() && list.failureCounts[submission.workstation] == 0
+		if !isComplete && list.hasTooManyHungWorkstations(submission.home) {
 			list.dropSubmission(submission, refuseAsHung())
 		}
 	}
@@ -55,8 +61,7 @@ func (list *submissionList) dropHungHospitals() {
 // hasTooManyHungWorkstations is false from the failure of the hospital's validator on.
 func (list *submissionList) hasTooManyHungWorkstations(index identity.HospitalIndex) bool {
 	home := list.remoteHospitals[index]
-	return home != nil && len(home.hungWorkstations) >= maxHungWorkstationCount && !home.hasLackedValidator &&
-		list.isValidatorInService(index)
+	return home.hasHung && !home.hasLackedValidator && list.isValidatorInService(index)
 }
 
 func refuseAsHung() *protocol.Response {

@@ -46,3 +46,16 @@ func TestHungRemoteUploadsCostAColleagueWithoutAValidatorNoCredit(t *testing.T) 
 	colleague.StartUpload(cluster.Validators[0])
 	cluster.RequireSuccess(colleague)
 }
+
+// The workstations cannot reach their validator, which is in service, and their link stalls long before the deadline.
+func TestEarlyStallOfRemoteUploadsExcludesNoHospital(t *testing.T) {
+	cluster, hospitals := startLargePhase(t, 4, 4, setSubmitTimeout(time.Minute))
+	for _, stalled := range hospitals[3] {
+		beginUpload(stalled, cluster.Validators[0])
+	}
+	cluster.RunFor(20 * time.Second)
+	for _, recovered := range hospitals[3] {
+		recovered.StartUpload(cluster.Validators[0])
+	}
+	cluster.RequireSuccess(hospitals[3]...)
+}

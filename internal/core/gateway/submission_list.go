@@ -26,7 +26,7 @@ type submissionList struct {
 	hasLateUpload map[uint32]bool
 	// restartDeadlines holds, by workstation, until when restartUpload awaits its next request.
 	restartDeadlines map[uint32]time.Time
-	remoteHospitals  map[identity.HospitalIndex]*remoteHospital
+	remoteHospitals  map[identity.HospitalIndex]remoteHospital
 	// retainedUploads is by workstation.
 	retainedUploads map[uint32]*retainedUpload
 	// measuredAt and usedGrace are those of the last measureUnpausedTime.
