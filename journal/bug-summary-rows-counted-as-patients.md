@@ -8,7 +8,10 @@ Found by a model's trial of the clients, after [the fix for totals](bug-tables-m
 
 **Fix.** The labels include means, extremes, deviations and counts. They apply to both formats, and to a patient's ID in any column. `Min`, `Max` and `N` are no labels in a column of names.
 
-**Limit.** A summary row without a label, or with one in another language than English or German, still counts.
+**A bug of that fix.** A second trial showed that a first column `site_id` with the code `SD` lost half of its patients. Outside a patient's ID, labels other than sums now count only at the end of an exact query's table.
+An unused first column of a Parquet file is read only if it holds text, because an unknown time zone had crashed the reader. A `Total` below the codes `Y` and `N` had also ceased to be refused. All three have tests that failed.
+
+**Limit.** With noise, a `Mean` under a first column `id` or `Nr` counts as a patient. A summary row without a label, or with one in another language than English or German, still counts.
 
 **Test.** `test_summary_rows_are_no_patients` in `python/tests/frameworks/test_table_command.py`, which failed before.
 

@@ -19,9 +19,9 @@ from fedledger._sums import DELIMITER_ATTRIBUTE, DataError, find_column, report_
 _CHUNK_CELL_COUNT = 1 << 16
 _SPREADSHEET_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 _TOTAL_PATTERN = re.compile(
-    r"\s*((grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?|mean|average|avg|median|mittelwert|durchschnitt"
-    r"|minimum|maximum|sd|std(\.? ?dev)?|stdev|standard deviation|variance|count|anzahl|(?P<first_name>min|max|n))"
-    r"\.?\s*:?\s*",
+    r"\s*((?P<sum>(grand |sub)?total[se]?|sum(me)?|gesamt(summe|ergebnis)?)|mean|average|avg|median|mittelwert"
+    r"|durchschnitt|minimum|maximum|sd|std(\.? ?dev)?|stdev|standard deviation|variance|count|anzahl"
+    r"|(?P<first_name>min|max|n))\.?\s*:?\s*",
     re.IGNORECASE,
 )
 _ID_NAME_PATTERN = re.compile(r"(?i:(^|[\W_])(id|mrn|nr)$|^(patient|subject|case|name)?$)|[a-z](ID|Id)$")
@@ -62,7 +62,7 @@ def read_table(
         frame.attrs[DELIMITER_ATTRIBUTE] = reader.delimiter
     if not id_column:
         if is_first_column_unused:
-            frame = _remove_totals(frame, 0, has_noise, has_ids=bool(_ID_NAME_PATTERN.search(frame.columns[0].strip())))
+            frame = _remove_totals(frame, 0, has_noise, has_ids=False)
         for position in _find_patient_ids(frame.columns) if id_column is None else ():
             frame = _remove_totals(frame, position, has_noise, has_ids=True)
             frame = _remove_repeats(frame, position, has_noise, is_named_by_option=False)
@@ -96,7 +96,8 @@ def _read_parquet(path: Path, sources: Collection[str], id_column: str | None) -
             positions = {find_column(names, source) for source in sources}
             # simplify_array gives all cells of a nested column the same text.
             is_nested = [pa.types.is_nested(getattr(kind, "storage_type", kind)) for kind in file.schema_arrow.types]
-            has_labels = 0 not in positions and not is_nested[0] and names.count(names[0]) == 1
+            is_text = simplify_array(pa.chunked_array([], file.schema_arrow.types[0])).type == pa.large_binary()
+            has_labels = 0 not in positions and is_text and not is_nested[0] and names.count(names[0]) == 1
             if has_labels:
                 positions.add(0)
             if id_column is None:
@@ -169,16 +170,23 @@ def _report_joined_rows(lines: pd.DataFrame, is_valid: Array, has_noise: bool) -
 
 
 def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_ids: bool) -> pd.DataFrame:
-    """Remove the rows that the column at `position` labels as summaries. Each patient would change them too."""
+    """Remove the rows that the column at `position` labels as summaries. Each patient would change them too.
+
+    Without `has_ids`, a label may be a site's code or a category, such as the extent of a resection.
+    """
     cells = list_cells(frame.iloc[:, position])
-    has_names = frame.columns[position].strip().lower() in ("name", "patient")
-    matches = map(_TOTAL_PATTERN.fullmatch, cells.texts)
+    name = frame.columns[position].strip()
+    has_names = name.lower() in ("name", "patient")
+    matches = [_TOTAL_PATTERN.fullmatch(text) for text in cells.texts]
     is_label = [match is not None and not (has_names and match["first_name"]) for match in matches]
     is_total = np.array(is_label, bool)[cells.codes]
-    codes = cells.codes[is_total]
-    is_footer = is_total[len(is_total) - len(codes) :].all() and len(np.unique(codes)) == len(codes)
-    if not has_ids and (has_noise or not is_footer):
-        return frame  # The label may be a category, such as the extent of a resection.
+    if not has_ids:
+        is_sum = np.array([bool(match and match["sum"]) for match in matches], bool)[cells.codes]
+        is_unique = np.bincount(cells.codes)[cells.codes] == 1
+        is_footer = np.logical_and.accumulate((is_total & is_unique)[::-1])[::-1]
+        is_total = is_sum & bool(_ID_NAME_PATTERN.search(name))
+        if not has_noise and not (is_sum & ~is_footer).any():  # With noise, no row may depend on another.
+            is_total |= is_footer
     advice = "delete it, or move the row or the column if it is a patient"
     return _remove_rows(
         frame, is_total, f"is labelled as a total or summary in column {frame.columns[position]!r}; {advice}", has_noise

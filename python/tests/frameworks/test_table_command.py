@@ -236,8 +236,25 @@ def test_summary_rows_are_no_patients(is_parquet: bool, labels: list[str], names
     content = encode_parquet(**columns) if is_parquet else pd.DataFrame(columns).to_csv(index=False)
     with pytest.raises(SystemExit, match="is labelled as a total"):
         run_command(content, create_query())
-    if "ward" not in names:
+    if "ward" not in names and ("Nr" not in names or labels == ["Total"]):
         assert run_command(content, create_query(has_noise=True))[2] == [2, 0]
+
+
+@pytest.mark.parametrize("has_noise", [False, True])
+@pytest.mark.parametrize(("name", "code"), [("site_id", "SD"), ("case", "N"), ("id", "Average")])
+def test_code_in_a_first_column_is_no_summary_label(has_noise: bool, name: str, code: str) -> None:
+    content = f"{name},weight,died\n{code},70,0\nLA,70,0\n{code},70,0\n"
+    assert run_command(content, create_query(has_noise))[2] == [3, 0]
+
+
+def test_total_is_refused_below_codes_that_are_labels() -> None:
+    with pytest.raises(SystemExit, match="row 5 is labelled as a total"):
+        run_command("smoker,weight,died\nN,70,0\nY,70,0\nN,70,0\nTotal,210,0\n", create_query())
+
+
+def test_unused_first_column_of_timestamps_is_not_read() -> None:
+    content = encode_parquet(time=pa.array([1], pa.timestamp("s", "Unknown/Zone")), weight=["70"], died=["0"])
+    assert run_command(content, create_query())[2] == [1, 0]
 
 
 @pytest.mark.parametrize("has_noise", [False, True])
