@@ -19,9 +19,10 @@ func startSnapshotPeers(t *testing.T) (requester, source *testValidator) {
 	types[wire.KindSnapshot] = wire.MessageType{
 		Decode: wire.DecodeAs[any], Limits: testLimits, Body: wire.BodyArtifact, IsSolicited: true,
 	}
-	requester, source = startVictim(t)
+	requester, source = startTestValidator(t, 1, nil), startTestValidator(t, 2, nil)
 	requester.config.MessageTypes = types
 	source.config.MessageTypes = types
+	connectVictim(requester, source)
 	return requester, source
 }
 

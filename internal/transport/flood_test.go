@@ -35,10 +35,15 @@ func startVictim(t *testing.T) (victim, flooder *testValidator) {
 	victim = startTestValidator(t, 1, nil)
 	flooder = startTestValidator(t, 2, nil)
 	victim.config.MessageTypes = testMessageTypes
+	connectVictim(victim, flooder)
+	return victim, flooder
+}
+
+// connectVictim starts the goroutines that read the configurations.
+func connectVictim(victim, flooder *testValidator) {
 	victim.acceptor.SetPolicy(ratelimit.Policy{ShardBytes: 100})
 	victim.setPeerAddresses(map[identity.PublicKey]string{flooder.key: flooder.address})
 	flooder.setPeerAddresses(map[identity.PublicKey]string{victim.key: victim.address})
-	return victim, flooder
 }
 
 func (validator *testValidator) requireHeader(t *testing.T, expected string) {
