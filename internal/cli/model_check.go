@@ -96,6 +96,10 @@ func reportModelUpdate(
 		settings = genesis.Membership.Settings
 	}
 	memberCount := int(min(weight.TotalSampleCount/max(1, weight.SampleCount), membership.MaxTotalQuota))
+	overrides, err := settings.ExpandBudget(overrides, 0)
+	if err != nil {
+		return nil, err
+	}
 	if err := settings.UpdateExplicitly(overrides); err != nil {
 		return nil, err
 	}

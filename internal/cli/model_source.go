@@ -45,6 +45,8 @@ type modelSource struct {
 	taskIndex int64
 	// isLogOnly reports that opening has only the epoch, the round and, in a round of study 0, the model.
 	isLogOnly bool
+	// isOnlySource reports that the command has no other validator to try, so a wait outlasts this one's outage.
+	isOnlySource bool
 	// connectValidators returns a source for each of its argument. It is nil if only this validator may be asked.
 	connectValidators func([]auditlog.EpochValidator) ([]*modelSource, error)
 }
@@ -87,7 +89,7 @@ func (options modelSourceFlags) readFromSources(
 	var requests sync.WaitGroup
 	for index, source := range sources {
 		defer source.Close()
-		source.studyName = *options.study
+		source.studyName, source.isOnlySource = *options.study, len(sources) == 1
 		if options.validator == "" {
 			source.connectValidators = options.connectValidators
 		}

@@ -161,7 +161,7 @@ func TestModelCommandsNameTheDefect(t *testing.T) {
 }
 
 func TestModelCheckAppliesThePrivacyPolicy(t *testing.T) {
-	const patientSettings = "privacy=differential,privacy_unit=patient,clip_norm=1,max_rho=1,round_rho=0.1"
+	const patientSettings = "privacy=differential,privacy_unit=patient,clip_norm=1,epsilon=1,rounds=10"
 	globalPath, trainedPath := writeFlatModel(t, 1, 0), writeFlatModel(t, 3, 0)
 	for settings, expected := range map[string]string{
 		"privacy=exact,norm_limit=1":                   "",

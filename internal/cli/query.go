@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tavora.example/fedledger/audit"
+	"tavora.example/fedledger/internal/protocol"
 	"tavora.example/fedledger/internal/query"
 	"tavora.example/fedledger/internal/query/answer"
 	"tavora.example/fedledger/internal/wire"
@@ -95,7 +97,7 @@ func (source *modelSource) fetchTotals(ctx context.Context, waits bool) (*query.
 	if terms == nil || terms.Query == nil {
 		return nil, nil, outputError{fmt.Errorf("study %q is no query, or this key may not read it", source.studyName)}
 	}
-	for waits && !source.opening.IsEnded {
+	for waits && (source.opening == nil || !source.opening.IsEnded) {
 		select {
 		case <-ctx.Done():
 			return nil, nil, fmt.Errorf("%w; without --wait, the command says why there is no answer",
@@ -103,7 +105,11 @@ func (source *modelSource) fetchTotals(ctx context.Context, waits bool) (*query.
 		case <-time.After(queryPollInterval):
 		}
 		if err := source.fetchOpening(ctx); err != nil {
-			return nil, nil, err
+			refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+			if !source.isOnlySource || isRefusal && refusal.Code != protocol.RefusalUnavailable {
+				return nil, nil, err
+			}
+			source.opening = nil
 		}
 	}
 	if source.opening.AppliedRoundCount == 0 {

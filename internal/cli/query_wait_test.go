@@ -23,9 +23,9 @@ import (
 	"tavora.example/fedledger/internal/validator"
 )
 
-// startMemoryValidators runs validators on in-memory connections until the test ends. It replaces
+// startMemoryValidators runs validators on in-memory connections until ctx ends. It replaces
 // transport.DialContext, so its test must not be parallel.
-func startMemoryValidators(t *testing.T) localcluster.Layout {
+func startMemoryValidators(ctx context.Context, t *testing.T) localcluster.Layout {
 	layout := localcluster.Layout{Directory: t.TempDir()}
 	consortium := localcluster.Consortium{
 		Name: "test", Settings: membership.GetDefaultSettings("exact"), MaxSampleCount: 1,
@@ -52,7 +52,7 @@ func startMemoryValidators(t *testing.T) localcluster.Layout {
 			Listener: memorynet.Listen(hospital.Address, 10*time.Millisecond),
 		}
 		validators.Go(func() {
-			if err := validator.Run(t.Context(), options); err != nil {
+			if err := validator.Run(ctx, options); err != nil {
 				t.Error(err)
 			}
 		})
@@ -94,7 +94,7 @@ func createCountQuery(t *testing.T, layout localcluster.Layout) {
 
 func TestQueryResultWaitsForAPendingJoin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		layout := startMemoryValidators(t)
+		layout := startMemoryValidators(t.Context(), t)
 		createCountQuery(t, layout)
 		// No workstation runs, so a command that waits for the answer ends at its timeout.
 		checkWait := func(index int, joinFlag string) error {
@@ -132,7 +132,7 @@ func TestQueryResultWaitsForAPendingJoin(t *testing.T) {
 
 func TestModelCommandsNameAPendingJoin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		layout := startMemoryValidators(t)
+		layout := startMemoryValidators(t.Context(), t)
 		createCountQuery(t, layout)
 		directory := layout.GetValidatorDirectory(0)
 		if err := executeCommand(t.Context(), directory, "study", "join", "ages"); err != nil {
@@ -143,6 +143,24 @@ func TestModelCommandsNameAPendingJoin(t *testing.T) {
 			if expected := "takes effect at the end of round"; !strings.Contains(fmt.Sprint(err), expected) {
 				t.Errorf("%q gives error %v, expected %q", arguments, err, expected)
 			}
+		}
+	})
+}
+
+func TestQueryResultWaitsThroughAnOutageOfItsValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stopValidators := context.WithCancel(t.Context())
+		defer stopValidators()
+		layout := startMemoryValidators(ctx, t)
+		createCountQuery(t, layout)
+		directory := layout.GetValidatorDirectory(0)
+		if err := executeCommand(t.Context(), directory, "study", "join", "ages", "--wait"); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(5*time.Second, stopValidators)
+		err := executeCommand(t.Context(), directory, "query", "result", "ages", "--wait", "--timeout=30s")
+		if !strings.Contains(fmt.Sprint(err), "--timeout of 30s has passed") {
+			t.Errorf("error is %v, expected the timeout", err)
 		}
 	})
 }

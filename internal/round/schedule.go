@@ -126,7 +126,8 @@ func (state *State) wasPreempted() bool {
 }
 
 func (state *State) computeBackoff() membership.Duration {
-	if state.Result.Outcome != auditlog.OutcomeAborted || state.Result.IsRepeated {
+	wasPaused := state.Study.IsPaused && !state.Snapshot.IsBeforeProtocol6()
+	if state.Result.Outcome != auditlog.OutcomeAborted || state.Result.IsRepeated || wasPaused {
 		return 0
 	}
 	return min(MaxBackoff, max(state.Study.Settings.CheckInTimeout, backoffFactor*state.StudyState.Schedule.Backoff))

@@ -366,3 +366,13 @@ func BenchmarkRoundAmongStudies(b *testing.B) {
 		})
 	}
 }
+
+func TestPausedRoundStartsNoBackoff(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 1, 1)
+	ledger.applyChange(governance.Change{Kind: governance.PauseTraining})
+	ledger.advanceTime(time.Hour)
+	ledger.applyChange(newStudyChange("lung", lungHospitals, newExactSettings()))
+	ledger.advanceTime(time.Hour)
+	ledger.applyChange(governance.Change{Kind: governance.ResumeTraining})
+	requireEqual(t, "IsAborting after a pause", ledger.getStudy(0).Summarize("h0").IsAborting, false)
+}
