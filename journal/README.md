@@ -241,6 +241,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A resumed study was called aborting, and a wait for an answer ended at a restart](bug-pause-and-restart-in-reports.md) | |
 | [A wiped gateway sent the workstations of later enrollments to other hospitals](bug-wiped-gateway-rejects-later-keys.md) | |
 | [Shards kept a returning validator from its model](bug-shards-starve-the-model.md) | |
 | [One false announcement postponed the repairs that the decoding needed](bug-false-announcement-postpones-repairs.md) | |
