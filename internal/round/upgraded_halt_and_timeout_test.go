@@ -57,3 +57,12 @@ func TestHaltedRoundExecutesOnlyRevocationsFromProtocol6On(t *testing.T) {
 			fmt.Sprint(0, false, 0, expectedCount, expectedCount > 0))
 	}
 }
+
+func TestHaltedRoundSealsNoRoster(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 1, 1)
+	ledger.applyChange(governance.Change{Kind: governance.HaltLedger})
+	halted := ledger.Domain.Round
+	ledger.sendNotices(protocol.PayloadRosterNotice)
+	requireEqual(t, "the round after a quorum's notices", ledger.Domain.Round, halted)
+	requireEqual(t, "the phase", ledger.Phase, protocol.PhaseCheckIn)
+}

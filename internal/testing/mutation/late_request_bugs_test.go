@@ -32,9 +32,9 @@ var lateRequestBugs = []bug{{
 	original: "limit.missingBytes > limit.capacityBytes", replacement: "false",
 	detectors: []string{"core/gateway.TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork"},
 }, {
-	name: "the last batch waits for a trickling upload", file: "core/gateway/drain.go",
+	name: "the last batch is sealed too late for the bound", file: "core/gateway/drain.go",
 	original: "return start.Add(environment.Timer.GetBound() - reserve)", replacement: "return start.Add(9 * reserve)",
-	detectors: []string{"node/deadline.TestTricklingWorkstationCostsAColleagueNoCredit"},
+	detectors: []string{"core/gateway.TestStaggeredCountersignaturesCostNoCredit"},
 }, {
 	name: "faulty workstations keep a colleague in the queue", file: "core/gateway/upload_queue.go",
 	original: "(own.hasRoom() || overdueCount > 0)", replacement: "own.hasRoom()",

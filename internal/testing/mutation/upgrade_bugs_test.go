@@ -46,7 +46,7 @@ var upgradeBugs = []bug{{
 }, {
 	name: "a halted round executes all payloads", file: "round/execute.go",
 	original: "case state.Snapshot.IsHalted:", replacement: "case false:",
-	detectors: []string{"node.TestFaultyValidatorNeitherStartsNorEndsAHalt"},
+	detectors: []string{"round.TestHaltedRoundSealsNoRoster"},
 }, {
 	name: "quotas span the upgrade", file: "node/execution.go",
 	original: "return node.state.Domain.Round - 1", replacement: "return node.state.Domain.Round",
