@@ -240,6 +240,11 @@ def test_summary_rows_are_no_patients(is_parquet: bool, labels: list[str], names
         assert run_command(content, create_query(has_noise=True))[2] == [2, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site's code can be the same word")
+def test_mean_in_a_first_column_is_no_patient_with_noise() -> None:
+    assert run_command("Nr,weight,died\n7,70,0\n8,70,0\nMean,70,0\n", create_query(has_noise=True))[2] == [2, 0]
+
+
 @pytest.mark.parametrize("has_noise", [False, True])
 @pytest.mark.parametrize(("name", "code"), [("site_id", "SD"), ("case", "N"), ("id", "Average")])
 def test_code_in_a_first_column_is_no_summary_label(has_noise: bool, name: str, code: str) -> None:
