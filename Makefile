@@ -45,7 +45,7 @@ SEQUENTIAL_PACKAGES := /(ledger|catchup|deadline|migration|architecture|privacy|
 # (https://go.dev/issue/78156). The detector finds races between goroutines on one thread too.
 VIRTUAL_TIME_DIRECTORIES = $(sort $(dir $(shell grep -rl --include='*_test.go' '"testing/synctest"' ./[a-z]*/)))
 # One thread needs 20 minutes for the agent's tests or the gateway's, so each of these ranges of initials gets its own process.
-AGENT_TEST_INITIALS := A-D E-Q R-Z
+AGENT_TEST_INITIALS := A-D E-Q R S T-Z
 GATEWAY_TEST_INITIALS := A-E F-Q R S-Z
 # These tests take minutes under the race detector, and have no real deadlines.
 COMPUTE_PACKAGES := /(model|round|node|aggregator|light|pacing)$$
@@ -117,7 +117,7 @@ race: race-virtual-time race-compute race-gateway race-real-time ## Run the test
 race-virtual-time:
 	printf '%s\n' '$(filter-out ./internal/agent/,$(VIRTUAL_TIME_DIRECTORIES))' \
 		$(foreach initials,$(AGENT_TEST_INITIALS),'./internal/agent -run ^(Test|Fuzz)[$(initials)]') | \
-		xargs -L 1 -P 4 env $(RACE_TEST) -cpu 1 -parallel 2 -skip Soak
+		xargs -L 1 -P 6 env $(RACE_TEST) -cpu 1 -parallel 2 -skip Soak
 
 race-compute:
 	$(RACE_TEST) $$(go list ./... | grep -E '$(COMPUTE_PACKAGES)')
