@@ -104,8 +104,16 @@ func (bounds DrainBounds) GetSplitTime(hospital *Hospital) time.Duration {
 
 // GetLocalUploadTime returns the time in which the local network of hospital carries uploadCount updates.
 func (bounds DrainBounds) GetLocalUploadTime(hospital *Hospital, uploadCount int) time.Duration {
-	localNetwork := Hospital{LinkMbitPerSecond: cmp.Or(hospital.LocalMbitPerSecond, localMbitPerSecond)}
-	return localNetwork.computeLinkTime(uploadCount, bounds.updateBytes)
+	return hospital.getLocalNetwork().computeLinkTime(uploadCount, bounds.updateBytes)
+}
+
+// GetLocalBytesPerSecond returns the usable rate of the hospital's local network, as approved or else assumed.
+func (hospital *Hospital) GetLocalBytesPerSecond() int64 {
+	return hospital.getLocalNetwork().GetLinkBytesPerSecond()
+}
+
+func (hospital *Hospital) getLocalNetwork() *Hospital {
+	return &Hospital{LinkMbitPerSecond: cmp.Or(hospital.LocalMbitPerSecond, localMbitPerSecond)}
 }
 
 // HasExtensibleBound reports whether the hospital's credits after the upload deadline extend its bound.

@@ -18,8 +18,9 @@ import (
 
 // localNetwork shares its rate equally among the uploads that are not paused, and loses no packet.
 type localNetwork struct {
-	cluster *nodetest.Cluster
-	flows   []*localFlow
+	cluster      *nodetest.Cluster
+	flows        []*localFlow
+	startedCount int
 }
 
 // localFlow is the body of an upload. Each call of resume lets it read availableBytes.
@@ -27,8 +28,10 @@ type localFlow struct {
 	body           io.Reader
 	upload         session.Upload
 	availableBytes int
-	yield          func(struct{}) bool
-	resume         func() (struct{}, bool)
+	// index is the position in the order of the starts.
+	index  int
+	yield  func(struct{}) bool
+	resume func() (struct{}, bool)
 }
 
 func (flow *localFlow) Read(buffer []byte) (int, error) {
@@ -50,6 +53,8 @@ func (network *localNetwork) startUpload(t *testing.T, own *nodetest.Workstation
 			return
 		}
 		flow := &localFlow{body: bytes.NewReader(field.AsBytes(own.Update.GetVector())), upload: connection.GetUpload()}
+		flow.index = network.startedCount
+		network.startedCount++
 		var stop func()
 		flow.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
 			flow.yield = yield
@@ -82,11 +87,16 @@ func (network *localNetwork) restartValidator(
 }
 
 func (network *localNetwork) sendBytes(sizeBytes int) {
+	network.advanceFlows(func(_, runningCount int) int { return sizeBytes / runningCount })
+}
+
+// advanceFlows lets each upload that is not paused read the result of getSizeBytes.
+func (network *localNetwork) advanceFlows(getSizeBytes func(index, runningCount int) int) {
 	running := slices.DeleteFunc(slices.Clone(network.flows), func(flow *localFlow) bool {
 		return flow.upload.IsPaused()
 	})
 	for _, flow := range running {
-		flow.availableBytes = sizeBytes / len(running)
+		flow.availableBytes = getSizeBytes(flow.index, len(running))
 		if _, isReading := flow.resume(); !isReading {
 			network.flows = slices.DeleteFunc(network.flows, func(other *localFlow) bool { return other == flow })
 		}

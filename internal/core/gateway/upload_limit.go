@@ -36,6 +36,8 @@ const (
 	minLinkBytesPerSecond, overdueUploadCount = 1 << 20, 16
 	// Uploads share a link if their mean rate has been below sharedRateFactor times the reference.
 	sharedRateFactor = 0.8
+	// A full link carries at least fullRateFactor times its earlier total rate.
+	fullRateFactor = 0.9
 )
 
 // uploadLimit keeps the uploads of a large own hospital from overflowing the queue of a link that they share, where
@@ -64,6 +66,8 @@ type uploadLimit struct {
 	referenceRate, peakRate float64
 	// bestUploadRate and bestTotalRate are the highest samples of the phase.
 	bestUploadRate, bestTotalRate float64
+	// assumedRate is that of the local network in the hospital's bound.
+	assumedRate float64
 	// windowShareBytes is that of each running upload, and connections read it.
 	windowShareBytes atomic.Int64
 	// probeCount is the limit that the rates allow, or 0. It is at most stepLimit.
@@ -89,7 +93,14 @@ func (limit *uploadLimit) setTimeLimit(remainingTime time.Duration) {
 
 // isOverCapacity reports whether a further upload would keep the running ones from ending in time.
 func (limit *uploadLimit) isOverCapacity() bool {
-	return limit.needsExtension && limit.wasShared && !limit.isLinkIdle() && limit.missingBytes > limit.capacityBytes
+	return limit.needsExtension && limit.wasShared && !limit.isLinkIdle() &&
+		!limit.hasUnusedRate(limit.bestTotalRate) && limit.missingBytes > limit.capacityBytes
+}
+
+// hasUnusedRate reports whether the total has fallen below both earlierRate and the rate that the bound needs, without
+// a congestion. The uploads' own links then limit them (journal/bug-queue-starves-separate-slow-links.md).
+func (limit *uploadLimit) hasUnusedRate(earlierRate float64) bool {
+	return !limit.wasCongested && slices.Max(limit.totalRates[:]) < fullRateFactor*min(earlierRate, limit.assumedRate)
 }
 
 func (limit *uploadLimit) isLinkIdle() bool {
@@ -212,10 +223,10 @@ func (limit *uploadLimit) addSample(totalRate, meanCount float64) {
 	limit.totalRates[limit.sampleCount%rateSampleCount] = totalRate
 	limit.uploadRates[limit.sampleCount%rateSampleCount] = uploadRate
 	limit.sampleCount++
-	// The reference falls only while few uploads run or the link is half idle, so competition cannot raise the limit.
+	// The reference falls only while few uploads run or the link has room, so competition cannot raise the limit.
 	// After a congestion, a low total is more likely a link that has slowed down, which further uploads would overload.
 	isHalfIdle := !limit.wasCongested && slices.Max(limit.totalRates[:]) < limit.peakRate/uploadLimitGain
-	if int(meanCount) <= limit.getMinCount() || isHalfIdle {
+	if int(meanCount) <= limit.getMinCount() || isHalfIdle || limit.hasUnusedRate(limit.peakRate) {
 		limit.referenceRate = slices.Max(limit.uploadRates[:])
 		limit.peakRate = 0
 	}

@@ -72,6 +72,7 @@ func (gateway *Gateway) startQueuedUploads() {
 	lastSealTime := gateway.computeLastSealTime()
 	own := &gateway.ownUploads
 	own.isEnabled = gateway.Progress.CountExpected(gateway.Hospital) >= membership.LargeHospitalSize
+	own.assumedRate = float64(gateway.Round.Membership.Hospitals[gateway.Hospital].GetLocalBytesPerSecond())
 	own.update(now)
 	own.needsExtension = gateway.countExtensionBatches(gateway.Hospital) > 0
 	own.setTimeLimit(gateway.computeExtensionTime().Sub(now))

@@ -28,6 +28,10 @@ var lateRequestBugs = []bug{{
 	original: "updatesPerCredit*lateCreditCount", replacement: "0*lateCreditCount",
 	detectors: []string{"core/gateway.TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork"},
 }, {
+	name: "the queue ignores an unused link", file: "core/gateway/upload_limit.go",
+	original: "fullRateFactor = 0.9", replacement: "fullRateFactor = 0",
+	detectors: []string{"core/gateway.TestFastFirstUploadsCostSeparateSlowLinksNoCredit"},
+}, {
 	name: "too many uploads run to extend the bound", file: "core/gateway/upload_limit.go",
 	original: "limit.missingBytes > limit.capacityBytes", replacement: "false",
 	detectors: []string{"core/gateway.TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork"},
