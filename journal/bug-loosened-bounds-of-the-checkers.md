@@ -24,3 +24,9 @@ Memory was flat for the last 100 rounds. Such small rounds take most of the run 
 
 With 160 workstations, 480 rounds of 30 studies kept every promise in one run. The peaks by fifth were 312, 337, 337, 323 and 413 MB, for a limit of 421. The last one was not traced.
 The scenarios with 60 validators were not run again.
+
+## The term C on slow links
+
+One schedule exceeded 200 ms with 377. A leader had sent a proposal of 43 KB to a validator on 1 Mbit/s, which takes 342 ms, and then its record of the close on the same connection. The shares left as soon as that arrived.
+The manual promises one sync and one message delay, and computes 0.2 s for 100 Mbit/s and more. So on a slower route, the check now adds the measured time of each record in the links. A delay at the sender or the receiver counts as before.
+`TestRecordOfACloseMayFollowAProposalOnASlowLink` has the schedule.

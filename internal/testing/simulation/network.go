@@ -52,7 +52,13 @@ func (world *world) transmit(from *validator, to identity.PublicKey, message wir
 			if copyIndex > 0 {
 				delay += drawDuration(world.random, time.Millisecond, maxFaultDelay)
 			}
-			deliver := func() { receiver.receive(from, message) }
+			transit := world.trackRecordTransit(from, receiver, message, delay)
+			deliver := func() {
+				if transit != nil {
+					transit.arrivedAt = world.Elapsed
+				}
+				receiver.receive(from, message)
+			}
 			world.transferMessage(from, receiver, message, delay, deliver)
 		}
 	}

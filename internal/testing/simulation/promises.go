@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tavora.example/fedledger/internal/core/peers"
 	"tavora.example/fedledger/internal/host"
 	"tavora.example/fedledger/internal/identity"
 	"tavora.example/fedledger/internal/ledger"
@@ -21,8 +22,17 @@ import (
 
 // This file checks the close bound and the credit that docs/guarantees.md promises, in every schedule.
 
-// shareWaitBound is the term C.
-const shareWaitBound = 200 * time.Millisecond
+const (
+	// shareWaitBound is the term C on links of at least minStatedBytesPerSecond, for which the manual computes it.
+	shareWaitBound          = 200 * time.Millisecond
+	minStatedBytesPerSecond = 100e6 / 8
+)
+
+// recordTransit describes the first heartbeat to one validator that states the sender's record of a close.
+type recordTransit struct {
+	// dueAt is when it would arrive on unlimited links. arrivedAt is 0 until it has.
+	dueAt, arrivedAt time.Duration
+}
 
 type processTimes map[*process]time.Duration
 
@@ -33,6 +43,8 @@ type roundTimes struct {
 	sentPayloads                   []sentPayload
 	// closeTimes holds when each process executed the close.
 	closeTimes processTimes
+	// recordTransits is by sender and receiver, and has only routes below minStatedBytesPerSecond.
+	recordTransits map[[2]*validator]*recordTransit
 	// isOrdered holds the digest of each payload for whose block an honest validator has voted. For a check-in
 	// certificate it also holds that of the signature, which identifies its reference.
 	isOrdered map[wire.Digest]bool
@@ -243,13 +255,43 @@ func (process *process) recordClose(roundNumber uint64, phase protocol.Phase) {
 	}
 }
 
+// trackRecordTransit returns nil unless message belongs in recordTransits. latency is that of unlimited links.
+func (world *world) trackRecordTransit(
+	from, to *validator, message wire.Message, latency time.Duration,
+) *recordTransit {
+	isSlow := func(machine *validator) bool {
+		rate := machine.getSite().hospital.LinkBytesPerSecond
+		return rate > 0 && rate < minStatedBytesPerSecond
+	}
+	if message.Kind != wire.KindPeerStatus || !isSlow(from) && !isSlow(to) {
+		return nil
+	}
+	status, err := wire.Decode[peers.Status](message.Header)
+	if err != nil || status.Closure == nil || status.Round == 0 || status.Round > uint64(len(world.history.rounds)) {
+		return nil
+	}
+	round, route := world.history.rounds[status.Round-1], [2]*validator{from, to}
+	if round.recordTransits[route] != nil {
+		return nil
+	}
+	if round.recordTransits == nil {
+		round.recordTransits = map[[2]*validator]*recordTransit{}
+	}
+	round.recordTransits[route] = &recordTransit{dueAt: world.Elapsed + latency}
+	return round.recordTransits[route]
+}
+
 // checkShareWait checks the term C on its own, because the sums of bounds leave it out. It counts from when the sender
-// and a quorum of validators without a fault since the roster have executed the close.
+// and a quorum of validators without a fault since the roster have executed the close. On a slower link than the
+// manual's, the message delay also includes the time that each record has spent in the links.
 func (process *process) checkShareWait(round *roundHistory) {
 	world := process.world
 	var times []time.Duration
 	for other, closedAt := range round.closeTimes {
 		if other.getHealthyTime() <= round.sealedAt {
+			if transit := round.recordTransits[[2]*validator{other.validator, process.validator}]; transit != nil {
+				closedAt += max(0, cmp.Or(transit.arrivedAt, world.Elapsed)-transit.dueAt)
+			}
 			times = append(times, closedAt)
 		}
 	}

@@ -54,3 +54,14 @@ func TestObsoletePayloadsDoNotFillTheLinkOfALaggingValidator(t *testing.T) {
 		})
 	})
 }
+
+// A proposal of 43 KB takes 342 ms at 1 Mbit/s, and precedes the heartbeat with the last record of a quorum.
+func TestRecordOfACloseMayFollowAProposalOnASlowLink(t *testing.T) {
+	t.Parallel()
+	schedule := simulation.GenerateCoalitionSchedule(708054, 10)
+	schedule.DrawLinkRates()
+	schedule.Settings.MaxBatchSize -= 13
+	if count := runSchedule(t, schedule).Counts["waits of shares"]; count == 0 {
+		t.Error("the schedule checks no wait of shares")
+	}
+}
