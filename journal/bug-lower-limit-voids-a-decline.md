@@ -7,3 +7,6 @@
 **Fix.** The decline of a query counts under any terms. Only protocol 6 marks a decline, so earlier blocks are unaffected.
 
 **Test.** `round.TestLowerCollusionLimitKeepsTheDeclineOfAQuery` failed before.
+
+A later trial found that a replacement of the hospital's key had the same effect. The decline now counts under any key, and grants nothing.
+`round.TestKeyReplacementKeepsTheDeclineOfAQuery` failed before.

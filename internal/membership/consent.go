@@ -163,9 +163,9 @@ func (study *Study) FindConsent(hospital *Hospital) (consent Consent, isFound bo
 		return Consent{}, true
 	}
 	consent, isFound = study.Consents[hospital.Name]
-	// Only a lower collusion limit changes the terms of a query, and its decline is final.
+	// The decline of a query is final, also after a lower collusion limit or a replacement of the key.
 	isFinal := consent.History.IsDeclined && study.GetQuery() != nil
-	return consent, isFound && (consent.Terms == study.TermsDigest || isFinal) && consent.Key == hospital.Key
+	return consent, isFound && (isFinal || consent.Terms == study.TermsDigest && consent.Key == hospital.Key)
 }
 
 // HasJoined reports whether the hospital with name has joined the current terms, and may read the study.

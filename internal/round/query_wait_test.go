@@ -48,3 +48,14 @@ func TestHaltOrPauseDoesNotUseUpTheWaitOfAQuery(t *testing.T) {
 		ledger.publishRound(1)
 	}
 }
+
+func TestKeyReplacementKeepsTheDeclineOfAQuery(t *testing.T) {
+	ledger := newStudyLedger(t, 7, 0, 1)
+	ledger.applyChange(newQueryChange("ages", []int{0, 1, 2, 3}, true))
+	ledger.leaveStudy(1, 3)
+	ledger.replaceKey(3)
+	ledger.joinStudy(1, 0, 1, 2)
+	ledger.endForChange()
+	requireEqual(t, "whether the query has a task", ledger.getStudy(1).Task.Number != 0, true)
+	requireEqual(t, "HasJoined", ledger.getStudy(1).Membership.HasJoined("h3"), false)
+}
