@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"tavora.example/fedledger/internal/config"
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/host"
@@ -161,4 +163,24 @@ func TestEachModelOfAMissingKeptBlobCountsAsMissing(t *testing.T) {
 	if expected := []string{"first", "second"}; !slices.Equal(missing, expected) {
 		t.Errorf("the missing blobs are %q, expected %q", missing, expected)
 	}
+}
+
+func TestConcurrentFirstBackupsShareOneDirectory(t *testing.T) {
+	const backupCount = 4
+	directory, disk := createValidator(t)
+	replaceWithAdapterModel(t, directory, disk, 4<<20)
+	requireNoError(t, disk.Close())
+	backupDirectory := t.TempDir()
+	options := BackupOptions{Keyring: createKeyring(t)}
+	var group errgroup.Group
+	for range backupCount {
+		group.Go(func() error {
+			saved, err := WriteIncrementalBackup(t.Context(), directory, backupDirectory, backupCount, options)
+			if err == nil {
+				_, err = VerifyBackup(t.Context(), saved.Path, false)
+			}
+			return err
+		})
+	}
+	requireNoError(t, group.Wait())
 }

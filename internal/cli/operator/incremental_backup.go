@@ -53,6 +53,11 @@ func WriteIncrementalBackup(
 	defer unlock()
 	source.copyDirectory = filepath.Join(backupDirectory, store.SegmentDirectoryName)
 	source.keptCopyNames = map[string]string{}
+	unlockCopies, err := source.lockCopyDirectory(ctx)
+	if err != nil {
+		return BackupContents{}, err
+	}
+	defer unlockCopies()
 	copyNames, err := source.copyNewSegments(ctx)
 	if err != nil {
 		return BackupContents{}, err
@@ -69,9 +74,21 @@ func WriteIncrementalBackup(
 	if err != nil {
 		return BackupContents{}, err
 	}
+	unlockCopies()
 	unlock()
 	source.contents.LongerArchiveCount, err = deleteOldArchives(backupDirectory, prefix, name, keptCount)
 	return source.contents, errors.Join(err, deleteUnusedCopies(backupDirectory))
+}
+
+// lockCopyDirectory creates copyDirectory, and waits for other backups, which may write the same copies.
+func (source *backupSource) lockCopyDirectory(ctx context.Context) (unlock func(), err error) {
+	if source.contents.Round == 0 {
+		return func() {}, nil
+	}
+	if err := durable.CreateSubdirectory(filepath.Dir(source.copyDirectory), source.copyDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	return waitForBackupLock(ctx, source.copyDirectory, durable.ExclusiveLock)
 }
 
 // copyNewSegments returns the name of each segment's copy in copyDirectory.
@@ -80,10 +97,6 @@ func (source *backupSource) copyNewSegments(ctx context.Context) (_ map[string]s
 	copyDirectory := source.copyDirectory
 	if source.contents.Round == 0 {
 		return nil, nil
-	}
-	err = durable.CreateSubdirectory(filepath.Dir(copyDirectory), copyDirectory, 0o700)
-	if err != nil {
-		return nil, err
 	}
 	existingNames, err := listNames(copyDirectory, "", "")
 	if err != nil {

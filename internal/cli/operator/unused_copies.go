@@ -41,14 +41,18 @@ func lockBackupDirectory(backupDirectory string, mode durable.LockMode) (unlock 
 
 // preventDeletions waits for a running deleteUnusedCopies, and excludes further ones until unlock.
 func preventDeletions(ctx context.Context, backupDirectory string) (unlock func(), err error) {
+	return waitForBackupLock(ctx, backupDirectory, durable.SharedLock)
+}
+
+func waitForBackupLock(ctx context.Context, directory string, mode durable.LockMode) (unlock func(), err error) {
 	const retryInterval = 100 * time.Millisecond
 	for ctx.Err() == nil {
-		if unlock, hasConflict := lockBackupDirectory(backupDirectory, durable.SharedLock); !hasConflict {
+		if unlock, hasConflict := lockBackupDirectory(directory, mode); !hasConflict {
 			return sync.OnceFunc(unlock), nil
 		}
 		time.Sleep(retryInterval)
 	}
-	return nil, fmt.Errorf("wait for the lock of %s: %w", backupDirectory, ctx.Err())
+	return nil, fmt.Errorf("wait for the lock of %s: %w", directory, ctx.Err())
 }
 
 // deleteUnusedCopies deletes the copies of kept tensors that no archive of any validator refers to. It deletes none
