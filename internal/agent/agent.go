@@ -66,7 +66,9 @@ type agent struct {
 	// storedResult is what an earlier process has trained in advance, until the study's task is known.
 	storedResult *heldUpdate
 	slots        *trainerSlots
-	studyState   string
+	// studyStateMutex guards studyState while a round runs.
+	studyStateMutex sync.Mutex
+	studyState      string
 	// reporters holds the failure reports in progress.
 	reporters sync.WaitGroup
 }
@@ -252,6 +254,10 @@ func (agent *agent) waitForResult(ctx context.Context, round uint64) (*workstati
 		result, err := agent.client.WaitForResult(ctx, round)
 		if err == nil {
 			return result, nil
+		}
+		refusal, isRefusal := errors.AsType[*workstation.OutcomeError](err)
+		if isRefusal && refusal.Outcome == workstation.OutcomeRefused {
+			agent.recordStudyState(stateRefusedPrefix + refusal.Reason)
 		}
 		if err := agent.waitAfterRefusal(ctx, err); err != nil {
 			return nil, err

@@ -67,10 +67,16 @@ func (agent *agent) prepareTask(ctx context.Context, source *workstation.Task) (
 }
 
 func describeDownloadFailure(ctx context.Context, name string, err error) error {
-	if ctx.Err() != nil {
-		return fmt.Errorf("%w before the %s arrived", context.Cause(ctx), name)
+	if ctx.Err() == nil {
+		return err
 	}
-	return err
+	// The client states the last failure only as text, in parentheses at the end.
+	var lastFailure string
+	text := fmt.Sprint(err)
+	if index := strings.Index(text, " (last failure: "); index >= 0 {
+		lastFailure = text[index:]
+	}
+	return fmt.Errorf("%w before the %s arrived%s", context.Cause(ctx), name, lastFailure)
 }
 
 // taskField is a value that a command gets in an environment variable, and a trainer on the socket in a header.

@@ -36,21 +36,30 @@ func (directory Directory) LoadStudyState() (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
-// recordStudyState logs each change, and stores it unless the study is study 0, which never ends.
+// recordStudyState logs and stores each change. Of study 0, which never ends, it stores only a refusal.
 func (agent *agent) recordStudyState(state string) {
-	if state == agent.studyState || agent.Study == "" && state == stateActive && agent.studyState == "" {
+	agent.studyStateMutex.Lock()
+	defer agent.studyStateMutex.Unlock()
+	previous := agent.studyState
+	if state == previous || previous == stateEnded {
 		return
 	}
 	agent.studyState = state
+	isRefused := strings.HasPrefix(state, stateRefusedPrefix)
 	level := slog.LevelInfo
-	if strings.HasPrefix(state, stateRefusedPrefix) {
+	if isRefused {
 		level = slog.LevelWarn
 	}
-	agent.logger.Log(context.Background(), level, "the study's state has changed", "state", state)
-	if agent.Study == "" {
+	if agent.Study != "" || state != stateActive || previous != "" {
+		agent.logger.Log(context.Background(), level, "the study's state has changed", "state", state)
+	}
+	var err error
+	if path := agent.Directory.getStudyStatePath(); agent.Study != "" || isRefused {
+		err = durable.ReplaceFile(path, []byte(state+"\n"), 0o600)
+	} else if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	if err := durable.ReplaceFile(agent.Directory.getStudyStatePath(), []byte(state+"\n"), 0o600); err != nil {
+	if err != nil {
 		agent.logger.Warn("cannot record the study's state", "error", err)
 	}
 }

@@ -88,7 +88,7 @@ func printWorkstationStudies(output io.Writer, directory agent.Directory, names 
 			return err
 		}
 		switch {
-		case name != membership.FoundingStudyName:
+		case name != membership.FoundingStudyName || state != "":
 			fmt.Fprintf(output, "\nStudy %s: %s\n", name, cmp.Or(state, "no validator has answered"))
 		case len(names) > 1 && !studyDirectory.HasRecords():
 			continue
