@@ -9,6 +9,7 @@ import (
 	"tavora.example/fedledger/internal/core/artifact"
 	"tavora.example/fedledger/internal/membership"
 	"tavora.example/fedledger/internal/protocol"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/wire"
 )
 
@@ -59,7 +60,8 @@ func TestDownloadOfAnEarlierModelResumesAfterARestart(t *testing.T) {
 }
 
 // countLeaseRounds returns for how many rounds a validator with freeBytes keeps a model that a peer requests in each.
-func countLeaseRounds(t *testing.T, freeBytes uint64) (roundCount int) {
+// It restarts after restartRoundCount of them, unless that is 0.
+func countLeaseRounds(t *testing.T, freeBytes uint64, restartRoundCount int) (roundCount int) {
 	fixture := newDownloadFixtureOfSize(t, 20_000, select15Bits, func(settings *membership.Settings) {
 		settings.CheckInTimeout = membership.Duration(time.Second)
 		settings.RetainedRounds = 2
@@ -78,6 +80,11 @@ func countLeaseRounds(t *testing.T, freeBytes uint64) (roundCount int) {
 		if _, isStored := source.Disk.ReadBlob(artifact.GetBlobName(digest)); !isStored {
 			break
 		}
+		if roundCount > 0 && roundCount == restartRoundCount {
+			source.Stop()
+			source.Start()
+			fixture.WaitUntil("the readiness", source.Core.IsReady)
+		}
 		fixture.Inject(memberIndex, source.Index, request)
 		fixture.runRounds(1)
 	}
@@ -87,10 +94,20 @@ func countLeaseRounds(t *testing.T, freeBytes uint64) (roundCount int) {
 // An aggregate has about half of the model's bytes.
 func TestPeerCannotKeepAModelForGoodOrFillTheDisk(t *testing.T) {
 	t.Parallel()
-	if actual, limit := countLeaseRounds(t, 1<<40), protocol.MaxModelStepCount+4; actual <= 2 || actual > limit {
+	if actual, limit := countLeaseRounds(t, 1<<40, 0), protocol.MaxModelStepCount+4; actual <= 2 || actual > limit {
 		t.Errorf("the model was kept for %d rounds, expected 3 to %d", actual, limit)
 	}
-	if actual := countLeaseRounds(t, 1<<30); actual != 2 {
+	if actual := countLeaseRounds(t, 1<<30, 0); actual != 2 {
 		t.Errorf("a validator that is short of disk has kept the model for %d rounds, expected 2", actual)
 	}
+}
+
+func TestLeaseOutlastsARestartOfItsValidator(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "leases are only in memory", func() error {
+		if actual, expected := countLeaseRounds(t, 1<<40, 3), countLeaseRounds(t, 1<<40, 0); actual < expected {
+			return fmt.Errorf("the model was kept for %d rounds, expected %d as without a restart", actual, expected)
+		}
+		return nil
+	})
 }

@@ -1,9 +1,10 @@
 """A hang in a loop, or while the global lock is held, costs one round; `fedledger` must be on PATH."""
 
 import json
+import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
@@ -113,3 +114,31 @@ def test_native_call_after_the_end_of_the_study_is_not_restarted(tmp_path: Path)
     (tmp_path / "exchange").mkdir()
     (tmp_path / "exchange/study-state").write_text("ended\n")
     subprocess.run([sys.executable, "-c", FINAL_WORK_SCRIPT, tmp_path], check=True, timeout=120)
+
+
+def serve_until_idle(listener: socket.socket, response: bytes, idle_timeout: float) -> None:
+    """Answer each request on `listener` with `response`, until none has come for `idle_timeout` seconds."""
+    listener.settimeout(idle_timeout)
+    with suppress(TimeoutError):
+        while True:
+            with listener.accept()[0] as connection:
+                connection.recv(1024)
+                connection.sendall(response)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watchdog asks the agent only once")
+def test_hang_with_the_lock_is_restarted_after_an_outage_of_the_agent(tmp_path: Path) -> None:
+    (tmp_path / "exchange").mkdir()
+    script = FINAL_WORK_SCRIPT.replace("sleep(4)", "sleep(600)")
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(tmp_path / "exchange/trainer.sock"))
+        listener.listen()
+        with subprocess.Popen([sys.executable, "-c", script, tmp_path]) as trainer:
+            try:
+                listener.settimeout(120)
+                listener.accept()[0].close()
+                serve_until_idle(listener, b"", 5)
+                serve_until_idle(listener, b"HTTP/1.0 200 OK\r\n\r\n", 3)
+                assert trainer.poll() == 7
+            finally:
+                trainer.kill()

@@ -1,25 +1,26 @@
 package catchup_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tavora.example/fedledger/internal/identity"
+	"tavora.example/fedledger/internal/testing/knownissue"
 	"tavora.example/fedledger/internal/testing/memorystore"
 	"tavora.example/fedledger/internal/testing/nodetest"
 	"tavora.example/fedledger/internal/wire"
 )
 
-func TestWipedValidatorFetchesEitherBlocksOrASnapshot(t *testing.T) {
-	t.Parallel()
+func checkWipedValidatorFetchesOnce(t *testing.T, bytesPerSecond int, timeout time.Duration) error {
 	cluster, snapshotBytes := newLargeStudyCluster(t)
 	lagging := cluster.Validators[3]
 	lagging.Stop()
 	lagging.Disk = memorystore.New()
-	downlink := cluster.LimitDownlink(wire.KindSnapshot, 1_250_000, lagging)
+	downlink := cluster.LimitDownlink(wire.KindSnapshot, bytesPerSecond, lagging)
 	cluster.Delivered = nil
 	lagging.Start()
-	cluster.RequireNoError(runUntilCaughtUp(cluster, lagging, 30*time.Second))
+	cluster.RequireNoError(runUntilCaughtUp(cluster, lagging, timeout))
 	ledgerBytes := 0
 	for _, envelope := range cluster.Delivered {
 		if envelope.To == lagging.Index && envelope.Message.Kind.IsLedger() {
@@ -27,9 +28,24 @@ func TestWipedValidatorFetchesEitherBlocksOrASnapshot(t *testing.T) {
 		}
 	}
 	if limit := snapshotBytes * 5 / 4; ledgerBytes+downlink.TotalBytes > limit {
-		t.Errorf("the ledger's messages have %d bytes and the snapshot's %d, expected at most %d together",
+		return fmt.Errorf("the ledger's messages have %d bytes and the snapshot's %d, expected at most %d together",
 			ledgerBytes, downlink.TotalBytes, limit)
 	}
+	return nil
+}
+
+func TestWipedValidatorFetchesEitherBlocksOrASnapshot(t *testing.T) {
+	t.Parallel()
+	if err := checkWipedValidatorFetchesOnce(t, 1_250_000, 30*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWipedValidatorOnASlowLinkFetchesEitherBlocksOrASnapshot(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "blocks are fetched too once an answer takes 30 s", func() error {
+		return checkWipedValidatorFetchesOnce(t, 100_000, 5*time.Minute)
+	})
 }
 
 func TestWipedValidatorFetchesBlocksIfNoSnapshotArrives(t *testing.T) {
