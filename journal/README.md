@@ -241,6 +241,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [`workstation status` omitted refusals](bug-status-omits-refusals.md) | |
+| [The upload queue cost workstations on separate slow links their credit](bug-queue-starves-separate-slow-links.md) | |
+| [Concurrent first incremental backups collided](bug-concurrent-backups-collide.md) | |
 | [A resumed study was called aborting, and a wait for an answer ended at a restart](bug-pause-and-restart-in-reports.md) | |
 | [A wiped gateway sent the workstations of later enrollments to other hospitals](bug-wiped-gateway-rejects-later-keys.md) | |
 | [Shards kept a returning validator from its model](bug-shards-starve-the-model.md) | |
