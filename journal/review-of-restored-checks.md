@@ -1,6 +1,6 @@
 # Review of the restored checks
 
-This is a model's review. It had written none of the changes. It read the diff from 168d17a1 to 6414a38f of each existing test, checker, scenario and mutation, and that of the guarantees, the protocol and SECURITY.md from e9f50bfd on.
+This is a model's review. It had written none of the changes. It read the diff from 168d17a1 to 71d7183a of each existing test, checker, scenario and mutation, and that of the guarantees, the protocol and SECURITY.md from e9f50bfd on.
 It continues [the previous review](review-of-changed-tests.md).
 
 A verdict is from reading, unless it names a run. It ran the tests that it added, and no scenario, sweep or real process. It did not read the new test files, the recorded ledger or the golden vectors.
@@ -10,7 +10,9 @@ A verdict is from reading, unless it names a run. It ran the tests that it added
 | Check | What was lost | Now |
 |---|---|---|
 | `gateway.TestHospitalCannotExtendItsBoundWithoutAnApprovedLocalRate` became its opposite | That a trickling upload of a large hospital ends at the bound | **Restored** at today's bound of 43 s instead of 31, in `TestHospitalCannotExtendItsBoundWithoutCreditsOrAnApprovedLocalRate` |
+| `gateway.TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork` gave all cases an approved link of 10 Gbit/s and repeated uploads | Its cases with default settings | **Restored.** Only the cases with a restart have those |
 | The three differencing attacks, deleted in d41869cf | Only the rollback had a successor, and only under `cohort` | **Restored** in `testing/privacy/differencing_test.go`, below |
+| `test_summary_rows_are_no_patients` exempts a first column `Nr` | That with noise a row `Mean` under it is no patient | An expected failure |
 | `light.TestMemberExportsEachStudyInEveryRound` made an earlier request | That a member's first `/metrics` has its studies. The former test fails | An expected failure |
 | `round.TestFaultyHospitalsAloneChangeNoFormatAndRepeatNoRound` | That f hospitals cannot end the packing | An expected failure. One report of a tiny step ends it for a million parameters. An honest hospital's tiny step [is the same report](bug-tiny-steps-of-few-hospitals.md), and needs the digits |
 | A repetition raised a limit by at most 16 times | That bound | An expected failure, below |
@@ -41,8 +43,11 @@ The new conditions on a roster, on clipped updates and on known ends of epochs d
 - A backoff ends with a changed consent. Two tests of trainers' slots select the strict limit, which was the default.
 - The count of child batches omits remote ones. The hold for a silent gateway is exactly 1.5 s.
 - The model of an uplink sends a manifest after its own shard. The case that real processes still show has an expected failure.
+- On a link below 100 Mbit/s, the check of the term C adds a record's time in the links, which is the manual's message delay.
+- A test of a wiped gateway that admitted an unknown key has two successors.
 - A link-local address is refused. The tests of replacements on the dashboard moved to their new source.
 
+Three mutations have other detectors, because later rules mask the former ones. So `deadline.TestTricklingWorkstationCostsAColleagueNoCredit` no longer guards the time of the last seal.
 All other changes are as strict or stricter. `pacing.TestTenGatewaysShareOneSlowLink` checks rounds 3 to 6 instead of round 3.
 
 ## The earlier list of loosened checks

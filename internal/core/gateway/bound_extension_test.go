@@ -18,6 +18,7 @@ import (
 
 // localNetwork shares its rate equally among the uploads that are not paused, and loses no packet.
 type localNetwork struct {
+	isRepeating  bool
 	cluster      *nodetest.Cluster
 	flows        []*localFlow
 	startedCount int
@@ -46,7 +47,7 @@ func (flow *localFlow) Read(buffer []byte) (int, error) {
 func (network *localNetwork) startUpload(t *testing.T, own *nodetest.Workstation, gateway *nodetest.Validator) {
 	connection := nodetest.OpenSession(gateway.Core, own.Key.GetPublicKey())
 	own.Response = nil
-	request := protocol.Request{Operation: protocol.BeginUpload, Round: own.GetRound(), IsRepeated: true}
+	request := protocol.Request{Operation: protocol.BeginUpload, Round: own.GetRound(), IsRepeated: network.isRepeating}
 	connection.HandleRequest(&request, func(reply *protocol.Response) {
 		if reply.Refusal != nil {
 			own.Response = reply
@@ -77,6 +78,7 @@ func (network *localNetwork) restartValidator(
 		return
 	}
 	network.flows = nil
+	network.isRepeating = true
 	network.cluster.RunAfter(time.Second, func() {
 		for _, own := range workstations {
 			if own.Response == nil {
@@ -128,11 +130,12 @@ func TestCreditsExtendTheBoundOfALargeHospitalOnASlowLocalNetwork(t *testing.T) 
 				gateway = gateway.AddStandby()
 			}
 			// A restarted validator also allows the time of all uploads on the hospital's link, unless that is fast.
-			for index := range cluster.Committee.Keys {
-				name := cluster.Genesis.Membership.Hospitals[index].Name
-				cluster.ApproveChange(
-					governance.Change{Kind: governance.SetLinkRate, Name: name, LinkMbitPerSecond: 10_000})
-				cluster.RunFor(2 * nodetest.PhaseTimeout)
+			if len(test.restarted) > 0 {
+				for _, hospital := range cluster.Genesis.Membership.Hospitals {
+					cluster.ApproveChange(
+						governance.Change{Kind: governance.SetLinkRate, Name: hospital.Name, LinkMbitPerSecond: 10_000})
+					cluster.RunFor(2 * nodetest.PhaseTimeout)
+				}
 			}
 			own := all[:workstationCount]
 			cluster.CheckIn(append(slices.Clone(all[:workstationCount+8]),
