@@ -241,6 +241,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Restarts set back the grace period](bug-restarts-set-back-the-grace-period.md) | |
 | [`workstation status` omitted refusals](bug-status-omits-refusals.md) | |
 | [The upload queue cost workstations on separate slow links their credit](bug-queue-starves-separate-slow-links.md) | |
 | [Concurrent first incremental backups collided](bug-concurrent-backups-collide.md) | |
