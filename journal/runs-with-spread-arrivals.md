@@ -115,7 +115,7 @@ The first two are 3% slower, and neither cause is isolated. In `foundation`, the
 
 **Rounds 2 to 4 were slower in five of six pairs,** with a median of 6.3 s against 5.6. The median hospital's round took 4.3 s against 4.1, and the processor time of each pair differed by under 3%.
 So the loss is at the slowest machines: `check_in_s` 0.97 against 0.71, and `ingest_s` 3.59 against 3.09. Those also lost more time to the hypervisor in the slower run of each pair.
-No fix was tried. The next step is to time the kept heap reserve and the uploads' windows alone, on a machine that loses half of its cores.
+No fix was tried. [Later runs on one machine](cost-of-bursts.md) examine the kept heap reserve and the uploads' windows.
 
 The first round is still slower, mostly in its check-in: a median of 2.2 s, against 2.6 s with 46c444ff. The [heap's reserve](slower-first-round.md) cannot explain that, because these runs began at once.
 A first round also has two view changes while the processes connect, and each workstation's first handshake. The 14.8 s waited 8 s for one machine's check-ins.
