@@ -27,6 +27,7 @@ Where a decision was revisited, its entry has several parts, and its first parag
 
 | Entry | Superseded |
 |---|---|
+| [The cost of bursts](cost-of-bursts.md) | |
 | [Review of the restored checks](review-of-restored-checks.md) | |
 | [Restoring the checks of sealing and uploads](restored-upload-checks.md) | |
 | [How short a liar's hold can be](hold-of-a-liar.md) | |
