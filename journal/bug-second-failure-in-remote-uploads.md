@@ -36,7 +36,7 @@ those k validators and of the hospital without a gateway. No rule therefore keep
 | **Restart it at most one bound past the deadline** | One that comes later than that, during a repeated upload | 52 s, 194 s |
 
 The first design, commit 03d903e2, put credit first. It let liars stretch a round over four periods, so the close bound no longer said anything useful. With the limit, a request survives
-any number of failures within the first bound, which includes the first failure at any time of its upload. A suspended hospital and a member restart nothing. Failures at the same time cost one restart.
+any number of failures within the first bound, which includes the first failure at any time of its upload. A suspended hospital restarts nothing, and a member did not [at first](bug-restarted-member-gets-no-new-bound.md). Failures at the same time cost one restart.
 
 The first version counted every gateway that was not drained. Restarts of idle validators beside one liar then moved the close by 3 s, which
 `TestRestartsMoveNeitherTheDeadlineNorTheGracePeriod` forbids. Only a gateway whose last heartbeat in service was busy counts now.

@@ -38,12 +38,21 @@ func (environment *environment) computeExtensionTime() time.Time {
 	return environment.computeLastSealTime().Add(-environment.getGracePeriod())
 }
 
+// isExtensionOver reports whether readyAt is after the extension time of a bound that no credit can extend further.
+// After a failover, the slots are needed beyond that bound. Only a light gateway's GetBound has no further terms.
+func (sealer *sealer) isExtensionOver(readyAt time.Time) bool {
+	own := &sealer.Round.Membership.Hospitals[sealer.Hospital]
+	return sealer.Round.Committee.IsLightGateway(sealer.Index) && readyAt.After(sealer.computeExtensionTime()) &&
+		sealer.Timer.GetBound() >= sealer.bounds.GetExtendedUploadBound(own, own.Quota)
+}
+
 // getOverdueWait returns how long an update waits for others if it is ready only after the time of its batch. A gateway
 // that has restarted does not know how far its bound is extended, so the wait doubles like that bound.
 func (sealer *sealer) getOverdueWait(hospital identity.HospitalIndex) time.Duration {
 	const maxDoublingCount = 10
 	wait := sealer.getGracePeriod() / 4
-	if sealer.isRemote(hospital) || !sealer.Round.Membership.Hospitals[sealer.Hospital].HasExtensibleBound() {
+	own := &sealer.Round.Membership.Hospitals[sealer.Hospital]
+	if sealer.isRemote(hospital) || !own.HasExtensibleBound() && own.LocalMbitPerSecond == 0 {
 		return wait
 	}
 	return wait << min(sealer.overdueBatchCount, maxDoublingCount)

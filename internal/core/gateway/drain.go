@@ -203,7 +203,7 @@ func (sealer *sealer) computePartialSealTime(
 	lastSealTime time.Time,
 ) time.Time {
 	sealTime := lastSealTime
-	if sealer.needsExtension(hospital) {
+	if sealer.needsExtension(hospital) && !sealer.isExtensionOver(waiting.oldestReadyAt) {
 		sealTime = getLater(sealer.computeExtensionTime(), waiting.oldestReadyAt.Add(sealer.getOverdueWait(hospital)))
 	}
 	if rule.freeSlotCount <= 1 || rule.isDispersing {

@@ -88,8 +88,10 @@ type Timer struct {
 	remoteSendTime    time.Duration
 	// wasBusy has the last statement of each gateway while it was in service.
 	wasBusy map[identity.GatewayIndex]bool
-	// lastFailureTime is the time from the deadline, without pauses, from which the bounds count.
-	lastFailureTime time.Duration
+	// lastFailureTime is the time from the deadline, without pauses, from which the bounds count. A member's bound
+	// counts from its element of memberFailureTimes instead.
+	lastFailureTime    time.Duration
+	memberFailureTimes map[identity.HospitalIndex]time.Duration
 	// isGroupPending covers the groups that had arrived by the middle of the grace period. It is nil until then.
 	isGroupPending func() bool
 	// isCertificatePending covers the certificates that the notice waits for. It is nil during the grace period.
@@ -113,6 +115,8 @@ func NewTimer(host host.Host, records store.Store, ledger Ledger, table *peers.T
 		bounds:     state.GetDrainBounds().WithSplitCount(state.Roster.GetSplitCount()),
 		wasBusy:    map[identity.GatewayIndex]bool{},
 		mustAbort:  state.Phase == protocol.PhaseCheckIn && !state.HasEnoughWorkstations(),
+
+		memberFailureTimes: map[identity.HospitalIndex]time.Duration{},
 	}
 }
 

@@ -167,20 +167,25 @@ func (timer *Timer) updateFailures() {
 		status := timer.peers.GetStatus(key)
 		_, silence := timer.peers.GetLastService(key, now)
 		switch {
-		case !state.Committee.HasValidator(hospital), state.Membership.Hospitals[hospital].IsSuspended:
+		case state.Membership.Hospitals[hospital].IsSuspended:
 		case !status.IsOutOfService && silence < timer.peers.ScaleTimeout(peers.OverdueTimeout):
 			timer.wasBusy[gateway] = status.IsBusyIn(state.Domain.Round, timer.phase)
 		case timer.wasBusy[gateway]:
 			failureTime := min(timer.getUsedGrace(now)-silence, timer.computeInitialBound(gateway))
-			timer.lastFailureTime = max(timer.lastFailureTime, failureTime)
+			if state.Committee.HasValidator(hospital) {
+				timer.lastFailureTime = max(timer.lastFailureTime, failureTime)
+			} else {
+				timer.memberFailureTimes[hospital] = max(timer.memberFailureTimes[hospital], failureTime)
+			}
 		}
 	}
 }
 
 func (timer *Timer) computeBound(gateway identity.GatewayIndex) time.Duration {
 	bound := timer.computeInitialBound(gateway)
-	if !timer.state.Committee.HasValidator(gateway.GetHospital()) {
-		return bound // A member takes no other hospital's workstations.
+	if hospital := gateway.GetHospital(); !timer.state.Committee.HasValidator(hospital) {
+		// A member's workstations use only its gateways, and those take no other hospital's workstations.
+		return timer.memberFailureTimes[hospital] + bound
 	}
 	return timer.lastFailureTime + bound
 }

@@ -64,6 +64,10 @@ var lateRequestBugs = []bug{{
 	original: "return timer.lastFailureTime + bound", replacement: "return bound",
 	detectors: []string{"node/deadline.TestUploadIsCreditedAfterFailuresOfFGatewaysInARow"},
 }, {
+	name: "a late failure does not restart a member's bound", file: "node/deadline/drain.go",
+	original: "return timer.memberFailureTimes[hospital] + bound", replacement: "return bound",
+	detectors: []string{"node/deadline.TestMemberFailureRestartsOnlyItsOwnBoundByAtMostOneBound"},
+}, {
 	name: "liars restart the bounds without a limit", file: "node/deadline/drain.go",
 	original: "-silence, timer.computeInitialBound(gateway))", replacement: "-silence, time.Hour)",
 	detectors: []string{"node/deadline.TestLiarsThatFeignFailuresAddAtMostOneBound"},
