@@ -60,7 +60,6 @@ func (failure memberFailure) checkCredits(t *testing.T) error {
 	for _, workstation := range own {
 		network.startUpload(t, workstation, gateway)
 	}
-	isUnanswered := func(workstation *nodetest.Workstation) bool { return workstation.Response == nil }
 	for _, failureTime := range failure.failureTimes {
 		cluster.RunAfter(failureTime, func() {
 			gateway.Stop()
@@ -82,7 +81,13 @@ func (failure memberFailure) checkCredits(t *testing.T) error {
 		cluster.RunFor(time.Second / stepsPerSecond)
 		network.sendBytes(bytesPerSecond / stepsPerSecond)
 	}
-	refused := slices.DeleteFunc(slices.Clone(own), func(answered *nodetest.Workstation) bool {
+	return checkReceipts(own)
+}
+
+func isUnanswered(workstation *nodetest.Workstation) bool { return workstation.Response == nil }
+
+func checkReceipts(workstations []*nodetest.Workstation) error {
+	refused := slices.DeleteFunc(slices.Clone(workstations), func(answered *nodetest.Workstation) bool {
 		return answered.Response.Refusal == nil
 	})
 	if len(refused) > 0 {
@@ -142,5 +147,37 @@ func TestStandbyTakesAnUploadAfterAnAbandonedAttempt(t *testing.T) {
 			return refusal
 		}
 		return nil
+	})
+}
+
+// The own validator is back within 1 s, but its workstations have moved to other gateways. Their uploads need 50 s.
+func TestUploadsThatMoveToOtherGatewaysInAShortRestartAreCredited(t *testing.T) {
+	t.Parallel()
+	const workstationCount, parameterCount, bytesPerSecond, stepsPerSecond = 256, 550_000, 11_250_000, 10
+	cluster := nodetest.NewClusterOfSize(t, 4, workstationCount, parameterCount,
+		func(settings *membership.Settings) { settings.MinSurvivorFraction = 0.01 })
+	all, home := cluster.Workstations, cluster.Validators[0]
+	own := all[:workstationCount]
+	cluster.CheckIn(append(slices.Clone(all[:workstationCount+8]), all[2*workstationCount], all[3*workstationCount])...)
+	cluster.Mask(own...)
+	runUntilBeforeDeadline(cluster, time.Second)
+	network := &localNetwork{cluster: cluster}
+	for _, workstation := range own {
+		network.startUpload(t, workstation, home)
+	}
+	cluster.RunFor(5 * time.Second)
+	home.Stop()
+	network.flows, network.isRepeating = nil, true
+	for index, workstation := range own {
+		network.startUpload(t, workstation, cluster.Validators[1+index%3])
+	}
+	cluster.RunFor(time.Second)
+	home.Start()
+	for slices.ContainsFunc(own, isUnanswered) {
+		cluster.RunFor(time.Second / stepsPerSecond)
+		network.sendBytes(bytesPerSecond / stepsPerSecond)
+	}
+	knownissue.ExpectFailure(t, "a short restart adds no time for remote uploads", func() error {
+		return checkReceipts(own)
 	})
 }
