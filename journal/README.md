@@ -242,6 +242,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A short restart strands uploads at other gateways](bug-short-restart-strands-remote-uploads.md) | |
+| [A restarted member got no new bound](bug-restarted-member-gets-no-new-bound.md) | |
 | [Restarts set back the grace period](bug-restarts-set-back-the-grace-period.md) | |
 | [`workstation status` omitted refusals](bug-status-omits-refusals.md) | |
 | [The upload queue cost workstations on separate slow links their credit](bug-queue-starves-separate-slow-links.md) | |
