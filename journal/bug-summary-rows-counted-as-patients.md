@@ -10,6 +10,7 @@ Found by a model's trial of the clients, after [the fix for totals](bug-tables-m
 
 **A bug of that fix.** A second trial showed that a first column `site_id` with the code `SD` lost half of its patients. Outside a patient's ID, labels other than sums now count only at the end of an exact query's table.
 An unused first column of a Parquet file is read only if it holds text, because an unknown time zone had crashed the reader. A `Total` below the codes `Y` and `N` had also ceased to be refused. All three have tests that failed.
+A third trial showed that an unknown last label, such as `Range`, then hid a `Mean` under `id`. There an exact query now refuses each label that occurs once.
 
 **Limit.** With noise, a `Mean` under a first column `id` or `Nr` counts as a patient. A summary row without a label, or with one in another language than English or German, still counts.
 

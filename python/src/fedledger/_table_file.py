@@ -182,11 +182,13 @@ def _remove_totals(frame: pd.DataFrame, position: int, has_noise: bool, *, has_i
     is_total = np.array(is_label, bool)[cells.codes]
     if not has_ids:
         is_sum = np.array([bool(match and match["sum"]) for match in matches], bool)[cells.codes]
-        is_unique = np.bincount(cells.codes)[cells.codes] == 1
-        is_footer = np.logical_and.accumulate((is_total & is_unique)[::-1])[::-1]
-        is_total = is_sum & bool(_ID_NAME_PATTERN.search(name))
-        if not has_noise and not (is_sum & ~is_footer).any():  # With noise, no row may depend on another.
-            is_total |= is_footer
+        # With noise, no row may depend on another.
+        is_single = is_total & (np.bincount(cells.codes)[cells.codes] == 1) & (not has_noise)
+        if _ID_NAME_PATTERN.search(name):
+            is_total = is_sum | is_single
+        else:
+            is_footer = np.logical_and.accumulate(is_single[::-1])[::-1]
+            is_total = is_footer & (not (is_sum & ~is_footer).any())
     advice = "delete it, or move the row or the column if it is a patient"
     return _remove_rows(
         frame, is_total, f"is labelled as a total or summary in column {frame.columns[position]!r}; {advice}", has_noise

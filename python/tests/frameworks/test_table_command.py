@@ -257,6 +257,12 @@ def test_total_is_refused_below_codes_that_are_labels() -> None:
         run_command("smoker,weight,died\nN,70,0\nY,70,0\nN,70,0\nTotal,210,0\n", create_query())
 
 
+@pytest.mark.parametrize("last_label", ["Range", ""])
+def test_mean_among_ids_is_refused_above_an_unknown_label(last_label: str) -> None:
+    with pytest.raises(SystemExit, match="row 3 is labelled as a total"):
+        run_command(f"id,weight,died\n1,70,0\nMean,70,0\n{last_label},0,0\n", create_query())
+
+
 def test_unused_first_column_of_timestamps_is_not_read() -> None:
     content = encode_parquet(time=pa.array([1], pa.timestamp("s", "Unknown/Zone")), weight=["70"], died=["0"])
     assert run_command(content, create_query())[2] == [1, 0]
