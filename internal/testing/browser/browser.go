@@ -85,10 +85,12 @@ func WaitForText(ctx context.Context, t *testing.T, selector, expected string) {
 	var actual []string
 	for {
 		texts, err := chromedp.Run(ctx, chromedp.Evaluate[[]string](script))
-		if err != nil {
+		// A reload of the page interrupts the evaluation that is in progress.
+		if err == nil {
+			actual = texts
+		} else if ctx.Err() != nil {
 			t.Fatalf("%s has text %q, expected %q: %v", selector, actual, expected, err)
 		}
-		actual = texts
 		if len(actual) > 0 && strings.Contains(actual[0], expected) {
 			return
 		}
