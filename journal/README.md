@@ -242,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [A browser test failed when its poll met the page's reload](bug-browser-test-polled-during-a-reload.md) | |
 | [A short restart strands uploads at other gateways](bug-short-restart-strands-remote-uploads.md) | |
 | [A restarted member got no new bound](bug-restarted-member-gets-no-new-bound.md) | |
 | [Restarts set back the grace period](bug-restarts-set-back-the-grace-period.md) | |
