@@ -242,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 | Entry | Superseded |
 |---|---|
+| [Open: one late restart with an approved local rate costs credit](bug-restart-with-an-approved-local-rate.md) | |
 | [A browser test failed when its poll met the page's reload](bug-browser-test-polled-during-a-reload.md) | |
 | [A short restart strands uploads at other gateways](bug-short-restart-strands-remote-uploads.md) | |
 | [A restarted member got no new bound](bug-restarted-member-gets-no-new-bound.md) | |
